@@ -40,6 +40,13 @@ def sources(
     return left_source, right_source, uploads
 
 
+def searched(catalog: object) -> tuple[str | int, list[Upload]]:
+    """What a search looks in: a catalog's name, or else a path, as the first of the uploads."""
+    if isinstance(catalog, str | os.PathLike) and not _is_catalog_name(catalog):
+        return 0, [("catalog", catalog, Names())]
+    return text("catalog", catalog), []
+
+
 def with_indexes(left: Any, right: Any) -> tuple[Any, Any, list[str]]:
     """Both sides, and the columns to ask for so that their pandas indexes come back."""
     ours = with_index_as_columns(left)

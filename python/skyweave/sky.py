@@ -18,7 +18,7 @@ from skyweave._follower import Follower, completing
 from skyweave._ids import listed_ids
 from skyweave._outbox import Outbox, is_too_late
 from skyweave._question import Grouping, Pairing, Question, Statement, version
-from skyweave._sides import Upload, check_distinct, sources, with_indexes
+from skyweave._sides import Upload, check_distinct, searched, sources, with_indexes
 from skyweave._submitted import Submitted
 from skyweave._tables import Names, sending
 from skyweave._times import At
@@ -541,7 +541,7 @@ class Sky:
 
     def search(
         self,
-        catalog: str,
+        catalog: str | os.PathLike[str],
         region: Region | None = None,
         *,
         columns: Sequence[str] | None = None,
@@ -556,6 +556,8 @@ class Sky:
         """A catalog's rows in `region` that meet the SQL `where`, with all or some `columns`.
 
         Args:
+            catalog: A stored catalog's name, or the path or address of a HATS catalog, of which
+                only the partitions that touch `region` are read.
             batch: The key of one batch, whose rows alone are searched. They are read at the
                 batch's own version, so a retracted batch still has them. Once that version has
                 expired, they are read at the last one that has the batch.
@@ -564,9 +566,9 @@ class Sky:
         >>> sky.search("optical", skyweave.Cone(10, 20, 0.5)).to_arrow().to_pylist()
         [{'id': 1, 'ra': 10.0, 'dec': 20.0, 'mag': 18.5}]
         """
-        catalog = text("catalog", catalog)
-        question = Question.checked(catalog, None, region, columns, where, at, batch)
-        return self._ask(catalog, question, [], allow_partial, timeout, progress)
+        source, uploads = searched(catalog)
+        question = Question.checked(source, None, region, columns, where, at, batch)
+        return self._ask(str(catalog), question, uploads, allow_partial, timeout, progress)
 
     def sql(
         self,

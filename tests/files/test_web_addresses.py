@@ -6,7 +6,9 @@ import threading
 import zlib
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
+from astropy.coordinates import SkyCoord
 
 import skyweave
 from skyweave import Denied, InvalidInput
@@ -15,6 +17,7 @@ from skyweave import Denied, InvalidInput
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         path, server = self.server.folder / self.path.lstrip("/"), self.server
+        server.asked.add(path.name)
         if status := server.failures.pop(path.name, None) or (not path.is_file() and 404):
             return self.send_error(status)
         whole = body = path.read_bytes()
@@ -60,6 +63,7 @@ def server(exported, tmp_path, monkeypatch):
     with Server(("127.0.0.1", 0), Handler) as server:
         server.folder = shutil.copytree(exported, tmp_path / "site")
         server.has_ranges, server.failures, server.sent = True, {}, []
+        server.asked = set()
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield server
@@ -98,3 +102,88 @@ def test_a_file_that_is_absent_forbidden_or_replaced_is_refused(server, select):
     (server.folder / "a.csv").write_text("n\n2\n")
     with pytest.raises(InvalidInput, match="changed after"):
         opened.to_arrow()
+
+
+def partitions_asked_for(server):
+    return {name for name in server.asked if name.startswith("Npix=")}
+
+
+def whole_catalog(server):
+    return pq.read_table(server.folder / "hats/catalog/dataset").to_pandas()
+
+
+@pytest.mark.parametrize("centre", [(0, 0), (135, 40), (300, -89)])
+def test_a_search_asks_for_only_the_partitions_of_its_region(server, tmp_path, centre):
+    stars = whole_catalog(server)
+    apart = SkyCoord(stars.x, stars.y, unit="deg").separation(SkyCoord(*centre, unit="deg")).deg
+    with skyweave.open(tmp_path / "sky") as sky:
+        found = sky.search(f"{server.url}/hats", skyweave.Cone(*centre, 15), where="id >= 100")
+        found = found.to_pandas()
+    expected = stars[(apart <= 15) & (stars.id >= 100)].sort_values("id")
+    assert len(expected) > 10 and list(found.columns) == ["id", "x", "y", "image"]
+    assert found.sort_values("id").values.tolist() == expected[found.columns].values.tolist()
+    assert len(partitions_asked_for(server)) <= 5
+
+
+def test_a_match_with_a_few_targets_checks_guessed_ids_only_near_them(server):
+    catalog = server.folder / "hats/catalog"
+    targets = whole_catalog(server).query("170 < x < 190 and -10 < y < 10")[["id", "x", "y"]]
+    for file in catalog.glob("dataset/Norder=*/*/*.parquet"):
+        pq.write_table(pq.ParquetFile(file).read().rename_columns({"id": "source_id"}), file)
+    for file in catalog.glob("*properties"):
+        file.write_text(file.read_text().replace("skyweave_col_id", "unused"))
+    pairs = skyweave.match(targets, f"{server.url}/hats", 0.01, ra="x", dec="y").to_pandas()
+    assert sorted(pairs.left_id) == sorted(targets.id) and all(pairs.left_id == pairs.right_id)
+    assert partitions_asked_for(server) == {"Npix=0.parquet", "Npix=6.parquet"}
+
+
+def test_a_partition_in_another_unit_than_the_first_is_refused(server, tmp_path):
+    file = next(server.folder.glob("hats/catalog/dataset/Norder=0/*/Npix=6.parquet"))
+    rows = pq.ParquetFile(file).read()
+    place = rows.schema.get_field_index("y")
+    in_radians = rows.field(place).with_metadata({"unit": "rad"})
+    pq.write_table(rows.set_column(place, in_radians, rows["y"]), file)
+    with skyweave.open(tmp_path / "sky") as sky:
+        with pytest.raises(InvalidInput, match=r"Npix=6\.parquet describes its columns otherwise"):
+            sky.search(f"{server.url}/hats", skyweave.Cone(180, 0, 1))
+        with pytest.raises(InvalidInput, match="or a HATS catalog"):
+            sky.search(f"{server.url}/stars.csv.gz")
+
+
+NEAR = "separation_arcsec({0}.x, {0}.y, {1}, 0) < 36000"
+
+
+@pytest.mark.parametrize(
+    ("statement", "is_confined"),
+    [
+        (f"SELECT id FROM t WHERE {NEAR.format('t', 180)} AND id > 50", True),
+        (
+            f"SELECT id FROM t WHERE {NEAR.format('t', 180)} "
+            f"UNION ALL SELECT id FROM t AS u WHERE {NEAR.format('u', 0)}",
+            True,
+        ),
+        (f"SELECT id FROM t WHERE {NEAR.format('t', 180)} OR id < 50", False),
+        (f"SELECT id FROM t WHERE NOT {NEAR.format('t', 180)}", False),
+        (f"SELECT id + (SELECT count(*) FROM t) AS id FROM t WHERE {NEAR.format('t', 180)}", False),
+        (f"SELECT u.id FROM t JOIN t AS u ON u.id = t.id + 1 WHERE {NEAR.format('t', 180)}", False),
+        (
+            "SELECT id FROM (SELECT * FROM t ORDER BY id LIMIT 3000) AS u "
+            f"WHERE {NEAR.format('u', 180)}",
+            False,
+        ),
+        (
+            f"SELECT id FROM (SELECT id, x - 90 AS x, y FROM t) AS u WHERE {NEAR.format('u', 180)}",
+            False,
+        ),
+    ],
+)
+def test_a_statement_asks_for_only_the_partitions_that_can_bear_on_it(
+    server, tmp_path, statement, is_confined
+):
+    with skyweave.open(tmp_path / "sky") as sky:
+        found, expected = (
+            sorted(sky.sql(statement, tables={"t": table}).to_pandas().id)
+            for table in (f"{server.url}/hats", whole_catalog(server)[["id", "x", "y"]])
+        )
+    assert found == expected and len(found) > 5
+    assert (len(partitions_asked_for(server)) <= 3) == is_confined

@@ -21,7 +21,7 @@ use skyweave_error::{Error, Result};
 use skyweave_formats::{Batches, write_file_while};
 use skyweave_ledger::{Digest, Origin, Version};
 use skyweave_protocol::{Reply, Run, Want};
-use skyweave_query::{Question, Statement};
+use skyweave_query::{Query, Question, Statement};
 use skyweave_sky::Key;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -75,6 +75,13 @@ impl Answer {
         uploads: Vec<Input>,
         mut call: Call,
     ) -> Result<Self> {
+        let (question, uploads) = match (question, &uploads[..]) {
+            (Question::Query(query), [input]) if query.join.is_none() => {
+                let (input, query) = input.clone().searched_by(Query::clone(&query))?;
+                (query.into(), vec![input])
+            }
+            (question, _) => (question, uploads),
+        };
         // A statement is judged by its tables' headings, so they must say what the values show.
         let judged = |Input { table, names }| {
             let roles = names.clone();
@@ -113,37 +120,47 @@ impl Answer {
             uploads.into_iter().zip(&prepared.upload_columns).map(narrow).collect::<Result<_>>()?;
         // Only now can a stream be read twice. Ids that are passed over may change the answer's types.
         let mut has_other_ids = false;
-        for input in uploads.iter_mut().filter(|input| is_match && input.names.id.is_none()) {
-            let (given, schema) = (input.clone(), input.table.schema());
-            let guess = input.names.guessed_id(&schema).map(|column| schema.field(column).name());
-            if guess.is_some() {
-                *input = sky.wait_for_copy(|| given.with_sound_ids(), &mut call)?;
-                has_other_ids |= input.names.id.as_ref() != guess;
+        for number in 0..uploads.len() {
+            let (mut given, schema) = (uploads[number].clone(), uploads[number].table.schema());
+            let (Question::Query(query), None) = (&question, &given.names.id) else { continue };
+            let Some(guess) = given.names.guessed_id(&schema) else { continue };
+            let guess = Some(schema.field(guess).name().clone());
+            // The ids of a survey on a server need only tell apart the rows that will be read.
+            if given.is_distant() {
+                let mut named = given.clone();
+                named.names.id.clone_from(&guess);
+                given.table = named.only_needed_by(query, (number, &uploads)).table;
             }
+            uploads[number].names = sky.wait_for_copy(|| given.with_sound_ids(), &mut call)?.names;
+            has_other_ids |= uploads[number].names.id != guess;
         }
         // A statement's table is not checked as a match's is, but its sky functions heed this mark.
         let mut has_doubts = false;
-        for Input { table, names } in uploads.iter_mut().filter(|_| !is_match) {
-            let (given, names) = (table.clone(), names.clone());
-            if let Some(marked) =
-                sky.wait_for_copy(move || given.with_range_in_doubt(&names), &mut call)?
+        for (number, input) in uploads.iter_mut().enumerate().filter(|_| !is_match) {
+            let Input { table, names } = input.clone();
+            // HATS files its rows by degrees, so there is no range to doubt.
+            if let Some(Some(regions)) = prepared.upload_regions.get(number)
+                && input.filed_position().is_some()
             {
-                (*table, has_doubts) = (marked, true);
+                *input = input.clone().only_in(regions.clone())?;
+            } else if let Some(marked) =
+                sky.wait_for_copy(move || table.with_range_in_doubt(&names), &mut call)?
+            {
+                (input.table, has_doubts) = (marked, true);
             }
         }
         if has_other_ids || has_doubts {
             return Self::prepare(sky, question, uploads, call);
         }
         if let Question::Query(query) = &question {
-            let may_move = query.at_epoch.is_some()
-                || query.batch.is_some()
-                || uploads.iter().any(|input| input.names.motion.is_of_time());
             let needed = |(number, input): (usize, &Input)| {
-                input.clone().only_needed_by(query, (number, &uploads), may_move)
+                input.clone().only_needed_by(query, (number, &uploads))
             };
-            if uploads.iter().any(|input| input.table.hats().is_some()) {
-                uploads = uploads.iter().enumerate().map(needed).collect();
-            }
+            uploads = uploads.iter().enumerate().map(needed).collect();
+        }
+        for input in uploads.iter().filter(|input| input.is_distant()) {
+            let table = input.table.clone();
+            sky.wait_for_copy(move || table.open_files(), &mut call)?;
         }
         if let Question::Query(query) = &question
             && !query.conditions.is_empty()

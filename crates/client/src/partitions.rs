@@ -1,8 +1,10 @@
-//! Leaves out the partitions of a HATS catalog that a match cannot need: those that are far from its
-//! region, or from all the rows of a table on its other side.
+//! Leaves out the partitions of a HATS catalog that a question cannot need: those that are far
+//! from its region, or from all the rows of a table on its other side.
 
+use skyweave_batch::row_number_name;
+use skyweave_error::{Result, invalid};
 use skyweave_query::{Find, Keep, Query, Source};
-use skyweave_sky::{Cell, Key, Radius, rows_in};
+use skyweave_sky::{Cell, Key, Radius, Region, rows_in};
 
 use crate::Input;
 
@@ -10,21 +12,56 @@ use crate::Input;
 const MOST_ROWS_LOOKED_AT: usize = 1_000_000;
 
 impl Input {
-    /// The same `upload` of `query`, which is one of `all`, without the partitions that are not needed.
-    /// The table's id must have been settled. None is left out if the rows `may_move`.
-    pub(crate) fn only_needed_by(
-        self,
-        query: &Query,
-        (upload, all): (usize, &[Self]),
-        may_move: bool,
-    ) -> Self {
-        let (Some(hats), Some(join)) = (self.table.hats(), &query.join) else { return self };
-        let [_, ra, dec] = hats.roles();
-        let is_filed_so = ra.is_some() && (&ra, &dec) == (&self.names.ra, &self.names.dec);
+    /// The HATS catalog that `query` searches, which needs no ids, and the same query with all its columns named.
+    pub(crate) fn searched_by(mut self, mut query: Query) -> Result<(Self, Query)> {
+        if self.table.hats().is_none() {
+            return Err(invalid!(
+                "only a stored catalog or a HATS catalog can be searched; ingest this table, or use SQL"
+            ));
+        }
+        let schema = self.table.schema();
+        if query.columns.is_empty() || query.columns == ["*"] {
+            query.columns = schema.fields().iter().map(|field| field.name().clone()).collect();
+        }
+        let id = self.names.id.get_or_insert_with(|| row_number_name(&schema)).clone();
+        let mut texts = query.columns.iter().chain(query.conditions.iter().map(|it| &it.sql));
+        let uses_row_numbers = schema.fields().find(&id).is_none()
+            && texts.any(|text| text.to_lowercase().contains(&id));
+        match query.region.clone().filter(|_| !uses_row_numbers) {
+            Some(region) => Ok((self.only_in(vec![region])?, query)),
+            None => Ok((self, query)),
+        }
+    }
+
+    /// A HATS catalog without the rows that are outside all these `regions`. Any other table stays whole.
+    pub(crate) fn only_in(self, regions: Vec<Region>) -> Result<Self> {
+        let Some(position) = self.filed_position() else { return Ok(self) };
+        let near = self.table.only_partitions(|cell| regions.iter().any(|it| it.may_touch(cell)));
+        Ok(Self { table: near.only_rows_in(position, regions)?, ..self })
+    }
+
+    /// Whether it is a HATS catalog on a server, of which nothing more than is needed should be read.
+    pub fn is_distant(&self) -> bool {
+        self.table.hats().is_some_and(|hats| hats.is_distant())
+    }
+
+    /// Its columns of RA and declination, if it is a HATS catalog whose partitions go by them.
+    pub(crate) fn filed_position(&self) -> Option<[&str; 2]> {
+        let [_, ra, dec] = self.table.hats()?.roles();
+        let position = [self.names.ra.as_deref()?, self.names.dec.as_deref()?];
+        (position == [ra?, dec?]).then_some(position)
+    }
+
+    /// The same `upload` of a match, which is one of `all`, without the partitions that are not needed.
+    /// The table's id must have been named.
+    pub(crate) fn only_needed_by(self, query: &Query, (upload, all): (usize, &[Self])) -> Self {
+        let (Some(_), Some(join)) = (self.filed_position(), &query.join) else { return self };
         // Rows that are numbered would get other numbers.
         let is_column = |id: &String| self.table.schema().fields().find(id).is_some();
-        if !is_filed_so
-            || !self.names.id.as_ref().is_some_and(is_column)
+        let may_move = query.at_epoch.is_some()
+            || query.batch.is_some()
+            || all.iter().any(|input| input.names.motion.is_of_time());
+        if !self.names.id.as_ref().is_some_and(is_column)
             || may_move
             // A prior's density counts the rows of a whole pixel, however far they are.
             || query.uncertainty.counted_order().is_some() && join.right == Source::Upload(upload)

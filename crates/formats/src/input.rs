@@ -120,6 +120,11 @@ impl InputFile {
         Self { opening: opening.clone(), is_abandoned: is_abandoned.clone(), ..self }
     }
 
+    /// The same file with the choices that `other` was opened with.
+    pub(crate) fn opened_like(self, other: &Self) -> Self {
+        self.opened(&other.opening, &other.is_abandoned)
+    }
+
     fn check_wanted(&self) -> Result<()> {
         if self.is_abandoned.load(Relaxed) {
             return Err(Error::Cancelled(format!("nobody waits for {self} any more")));

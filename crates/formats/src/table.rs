@@ -64,25 +64,19 @@ impl Table {
         is_abandoned: &Arc<AtomicBool>,
     ) -> Result<Self> {
         let opening = Arc::new(opening);
-        let watched = |files: Vec<InputFile>| {
-            Vec::from_iter(files.into_iter().map(|file| file.opened(&opening, is_abandoned)))
-        };
-        let hats = HatsCatalog::find(path.as_ref())?;
-        let (source, files) = match &hats {
-            Some(hats) => {
-                let files = watched(hats.files()?);
-                (hats.open(files.clone())?, files)
-            }
+        let watch = |file: InputFile| file.opened(&opening, is_abandoned);
+        let (hats, (source, files)) = match HatsCatalog::find(path.as_ref())?.map(Arc::new) {
+            Some(hats) => (Some(hats.clone()), hats.open(watch)?),
             None => {
-                let files = watched(files::find(path.as_ref())?);
-                (kind::open(files.clone())?, files)
+                let files = Vec::from_iter(files::find(path.as_ref())?.into_iter().map(watch));
+                let source = kind::open(files.clone())?;
+                (HatsCatalog::around(&files)?.map(Arc::new), (source, files))
             }
         };
-        let hats = hats.map_or_else(|| HatsCatalog::around(&files), |hats| Ok(Some(hats)))?;
         let (place, as_text) = (path.as_ref().canonicalize().ok(), opening.as_text.clone());
         let has_guessed_types = source.with_text_in(&[]).is_some();
         let origin = Arc::new(Origin { place, files, has_guessed_types, as_text });
-        let table = Self { hats: hats.map(Arc::new), origin, ..Self::whole(source) };
+        let table = Self { hats, origin, ..Self::whole(source) };
         let table = table.without_hidden_columns()?;
         let as_text = Vec::from_iter(opening.as_text.iter().map(String::as_str));
         table.select(&as_text)?;
@@ -149,7 +143,7 @@ impl Table {
 
     /// Whether its rows are read from more than one file.
     pub fn is_in_several_files(&self) -> bool {
-        self.origin.files.len() > 1
+        self.origin.files.len() > 1 || self.hats().is_some_and(HatsCatalog::is_distant)
     }
 
     /// Whether its rows are plain batches in memory, so that reading them waits for nothing.
@@ -268,6 +262,11 @@ impl Table {
     pub fn only_partitions(&self, is_wanted: impl Fn(Cell) -> bool) -> Self {
         let fewer = self.source.only_files(&|path| cell_of_partition(path).is_none_or(&is_wanted));
         fewer.map_or_else(|| self.clone(), |source| Self { source, ..self.clone() })
+    }
+
+    /// Opens whatever files have been left unopened so far, so that a fault in them is found now.
+    pub fn open_files(&self) -> Result<()> {
+        self.select(&[])?.read().map(drop)
     }
 
     /// The same rows in an order that depends only on their values.

@@ -350,6 +350,10 @@ pub struct Prepared {
     pub count_may_vary: bool,
     /// A table that it reads and that not everyone may, if there is one.
     pub private_source: Option<String>,
+    /// For each upload of a statement, the regions outside which its rows need not be sent, if it
+    /// has such. They are of the position that its heading names.
+    #[serde(default)]
+    pub upload_regions: Vec<Option<Vec<skyweave_sky::Region>>>,
 }
 
 /// One run of a query.

@@ -14,6 +14,7 @@
 
 mod adql;
 mod cells;
+mod confinement;
 mod context;
 mod estimate;
 mod exact;

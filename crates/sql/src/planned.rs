@@ -24,7 +24,7 @@ use skyweave_protocol::{Reply, Want};
 use skyweave_query::{
     Language, Statement, Task, broke, carry, execute_paced, explain, keep_written_digits, relabel,
 };
-use skyweave_sky::Key;
+use skyweave_sky::{Key, Region};
 
 use crate::cells::{CellsExec, physical_plan};
 use crate::fractions::keep_fractions;
@@ -32,7 +32,7 @@ use crate::joins::place_joins;
 use crate::kept::{KeptExec, count_may_vary, has_part_that_may_vary, optimise_in_parts};
 use crate::session::session;
 use crate::tables::Tables;
-use crate::{Checkpoint, Context, adql, exact, guard, subqueries};
+use crate::{Checkpoint, Context, adql, confinement, exact, guard, subqueries};
 
 /// A list of ten thousand ids is no help to whoever reads a plan.
 const LONGEST_LINE_BYTES: usize = 1000;
@@ -47,6 +47,8 @@ pub struct Planned {
     session: SessionState,
     schema: SchemaRef,
     plan: Arc<dyn ExecutionPlan>,
+    /// The plan before it was optimised, if the statement has uploads.
+    analysed: Option<LogicalPlan>,
     /// Whether the plan has one row, with the number of the statement's rows.
     is_count: bool,
     may_vary: bool,
@@ -83,6 +85,7 @@ impl Planned {
         let _for_terms =
             hold(PLANNING_BYTES_PER_TERM * guard::count_terms(&syntax).map_err(carry)?)?;
         let (mut plan, mut schema) = analyse(syntax, *language, &tables, &session, &checkpoint)?;
+        let analysed = (!context.uploads.is_empty()).then(|| plan.clone());
         let may_vary = has_part_that_may_vary(&plan)? && !is_explain;
         let count_may_vary = may_vary && count_may_vary(&plan)?;
         let is_count = want == Want::Count && !is_explain;
@@ -102,7 +105,17 @@ impl Planned {
             let rows = RecordBatch::try_new(schema.clone(), vec![lines])?;
             plan = MemorySourceConfig::try_new_exec(&[vec![rows]], schema.clone(), None)?;
         }
-        Ok(Self { context, session, schema, plan, is_count, may_vary, count_may_vary, want })
+        Ok(Self {
+            context,
+            session,
+            schema,
+            plan,
+            analysed,
+            is_count,
+            may_vary,
+            count_may_vary,
+            want,
+        })
     }
 
     /// The columns of the answer. All are nullable, and no two have one name.
@@ -118,6 +131,12 @@ impl Planned {
     /// Whether even their number does.
     pub fn count_may_vary(&self) -> bool {
         self.count_may_vary
+    }
+
+    /// The regions that hold all the rows of an `upload` that can bear on the answer, if its
+    /// conditions confine the `position` in these two columns to any.
+    pub fn regions_read_of(&self, upload: &str, position: [&str; 2]) -> Option<Vec<Region>> {
+        confinement::regions_of(self.analysed.as_ref()?, upload, position)
     }
 
     /// The task whose pieces are the whole answer, if there is one that reads only catalogs.

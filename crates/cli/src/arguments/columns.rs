@@ -67,8 +67,8 @@ impl ColumnOptions {
             let input = Input::stated(table, names, stated)?;
             match (skips, is_matched) {
                 (true, _) => input.without_invalid_rows(is_matched),
-                (false, true) => Ok((input.with_sound_ids()?, 0)),
-                (false, false) => Ok((input, 0)),
+                (false, true) if !input.is_distant() => Ok((input.with_sound_ids()?, 0)),
+                (false, _) => Ok((input, 0)),
             }
         })?;
         if skips {

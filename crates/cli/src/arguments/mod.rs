@@ -27,5 +27,5 @@ pub(crate) use question::{Asked, QuestionOptions};
 pub(crate) use reading::ReadingOptions;
 pub(crate) use receipt::ReceiptOptions;
 pub(crate) use region::RegionOptions;
-pub(crate) use sides::temporary_store;
+pub(crate) use sides::{Searched, temporary_store};
 pub(crate) use store::StoreOptions;

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf, absolute};
 
 use skyweave_batch::Purpose;
 use skyweave_client::{
-    Icrs, NullValue, Opening, PositionUnit, Radius, Side, Sky, Source, Stated, Table, open_table,
+    Icrs, Input, NullValue, Opening, PositionUnit, Radius, Side, Sky, Source, Stated, Table,
+    open_table,
 };
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
@@ -91,16 +92,13 @@ pub(crate) struct Sides {
 }
 
 impl SideOptions {
-    /// Two files get a temporary store near the output, unless their answer is to be saved.
     pub(crate) fn open(
         &self,
         store: &StoreOptions,
         output: &OutputOptions,
         watch: &Watch,
     ) -> Result<Sides> {
-        let may_be_stored = store.is_given() && (is_bare(&self.left) || is_bare(&self.right));
-        let sky = (may_be_stored || output.is_saved()).then(|| store.open()).transpose()?;
-        let output = output.file();
+        let sky = store_for(&[&self.left, &self.right], store, output)?;
         let (mut files, mut opened) = (Vec::new(), None);
         let mut source = |side| self.source(side, sky.as_ref(), &mut files, &mut opened, watch);
         let sources = [source(Side::Left)?, source(Side::Right)?];
@@ -111,10 +109,7 @@ impl SideOptions {
             ));
         }
         files.iter().for_each(InputFile::announce);
-        let (sky, _folder) = match sky {
-            Some(sky) => (sky, None),
-            None => temporary_store(output).map(|(sky, folder)| (sky, Some(folder)))?,
-        };
+        let (sky, _folder) = or_temporary(sky, output)?;
         Ok(Sides { sky, sources, files, _folder })
     }
 
@@ -215,6 +210,53 @@ impl SideOptions {
                 Ok(Source::Upload(files.len() - 1))
             }
         }
+    }
+}
+
+/// What a search looks in, opened.
+pub(crate) struct Searched {
+    pub(crate) sky: Sky,
+    pub(crate) source: Source,
+    pub(crate) uploads: Vec<Input>,
+    _folder: Option<TemporaryFolder>,
+}
+
+impl Searched {
+    pub(crate) fn open(
+        path: &Path,
+        (store, output): (&StoreOptions, &OutputOptions),
+        watch: &Watch,
+    ) -> Result<Self> {
+        let sky = match is_bare(path) && !path.exists() {
+            true => Some(store.open()?),
+            false => store_for(&[path], store, output)?,
+        };
+        let (source, uploads) = match catalog_name(path, sky.as_ref(), watch)? {
+            Some(name) => (Source::Catalog(name), Vec::new()),
+            None => {
+                let table = open_table(path, Opening::default(), watch.call())?;
+                (Source::Upload(0), vec![Input::new(table, Default::default())?])
+            }
+        };
+        let (sky, _folder) = or_temporary(sky, output)?;
+        Ok(Self { sky, source, uploads, _folder })
+    }
+}
+
+/// The store that was named, if one of the `paths` may be its catalog or the answer is to be saved.
+fn store_for(paths: &[&Path], store: &StoreOptions, output: &OutputOptions) -> Result<Option<Sky>> {
+    let may_be_stored = store.is_given() && paths.iter().any(|path| is_bare(path));
+    (may_be_stored || output.is_saved()).then(|| store.open()).transpose()
+}
+
+/// Files alone get a temporary store near the output.
+fn or_temporary(
+    sky: Option<Sky>,
+    output: &OutputOptions,
+) -> Result<(Sky, Option<TemporaryFolder>)> {
+    match sky {
+        Some(sky) => Ok((sky, None)),
+        None => temporary_store(output.file()).map(|(sky, folder)| (sky, Some(folder))),
     }
 }
 

@@ -1,9 +1,11 @@
 //! `skyweave search`: the rows of one catalog.
 
-use skyweave_client::{Condition, Query, Source};
+use std::path::PathBuf;
+
+use skyweave_client::{Condition, Query};
 use skyweave_error::Result;
 
-use crate::arguments::{At, OutputOptions, RegionOptions, StoreOptions};
+use crate::arguments::{At, OutputOptions, RegionOptions, Searched, StoreOptions};
 
 const EXAMPLES: &str = "\
 Example:
@@ -13,8 +15,8 @@ Example:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Search {
-    /// The catalog
-    catalog: String,
+    /// The name of a stored catalog, or the folder or address of a HATS catalog
+    catalog: PathBuf,
     /// Only these columns
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     columns: Vec<String>,
@@ -38,20 +40,25 @@ pub(crate) struct Search {
 impl Search {
     pub(crate) fn run(self) -> Result<()> {
         let watch = self.store.watch();
+        let region = self.region.for_engine()?;
+        let searched = Searched::open(&self.catalog, (&self.store, &self.output), &watch)?;
         let conditions = self.conditions.into_iter().map(|sql| Condition { sql, side: None });
         let query = Query {
-            region: self.region.for_engine()?,
+            region,
             columns: self.columns,
             conditions: conditions.collect(),
             batch: self.batch,
-            ..Query::search(Source::Catalog(self.catalog))
+            ..Query::search(searched.source.clone())
         };
-        let sky = self.store.open()?;
-        let query = Query { at: At::if_given(self.at, &sky, &watch)?, ..query };
-        let answer = sky.query(query, Vec::new(), watch.call())?;
+        let sky = &searched.sky;
+        let query = Query { at: At::if_given(self.at, sky, &watch)?, ..query };
+        let answer = sky.query(query, searched.uploads.clone(), watch.call())?;
         let version = answer.version();
         let done = self.output.deliver(answer, "searching", &watch)?;
-        watch.summarize(format_args!("{done} at version {version}"));
+        match searched.uploads.is_empty() {
+            true => watch.summarize(format_args!("{done} at version {version}")),
+            false => watch.summarize(format_args!("{done}")),
+        }
         Ok(())
     }
 }

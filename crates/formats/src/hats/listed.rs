@@ -1,7 +1,7 @@
 //! Finds the partitions of a catalog on a web server, whose folders cannot be listed.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::Int64Type;
@@ -9,13 +9,9 @@ use skyweave_error::{Result, invalid};
 
 use super::properties::Properties;
 use crate::Table;
-use crate::input::InputFile;
-use crate::parallel::side_by_side;
 
-const REQUESTS_AT_ONCE: usize = 16;
-
-/// The files that the `partition_info.csv` in `folder` names, sorted as those on a disk are.
-pub(super) fn partitions(folder: &Path, properties: &Properties) -> Result<Vec<InputFile>> {
+/// The addresses that the `partition_info.csv` in `folder` names, sorted as those on a disk are.
+pub(super) fn partitions(folder: &Path, properties: &Properties) -> Result<Vec<PathBuf>> {
     let suffix = properties.get("hats_npix_suffix").map_or(".parquet", String::as_str);
     if suffix.ends_with('/') {
         return Err(invalid!(
@@ -39,14 +35,5 @@ pub(super) fn partitions(folder: &Path, properties: &Properties) -> Result<Vec<I
             );
         }
     }
-    let mut files = Vec::new();
-    for some in Vec::from_iter(addresses).chunks_mut(REQUESTS_AT_ONCE) {
-        files.extend(side_by_side(some, |address| {
-            let address = address.to_string_lossy();
-            InputFile::on_web(&address)?.ok_or_else(|| {
-                invalid!("the partition {address} is missing; read a whole copy of the catalog")
-            })
-        })?);
-    }
-    Ok(files)
+    Ok(Vec::from_iter(addresses))
 }

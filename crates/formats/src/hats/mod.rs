@@ -1,6 +1,7 @@
 //! HATS, the layout that LSDB reads: a Parquet file for each cell, sorted by key.
 
 mod dataset;
+mod distant;
 mod listed;
 mod margin;
 mod properties;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use skyweave_error::{Result, invalid};
 use skyweave_sky::Cell;
 
+use super::distant::{Distant, Partition, find_all};
 use super::properties::{self, Properties};
 use super::{
     CATALOG_PROPERTIES, COLLECTION_PROPERTIES, FILING, INDEX, OWN_INDEX_PROPERTY, ROLE_PROPERTIES,
@@ -117,54 +118,80 @@ impl HatsCatalog {
         }
     }
 
+    /// Whether it is a whole catalog on a server, whose partitions are opened only if they are read.
+    pub fn is_distant(&self) -> bool {
+        self.is_whole && is_remote(&self.folder)
+    }
+
+    /// Its rows, and the files that have been found so far, each of which is given to `watch` first.
+    pub(crate) fn open(
+        self: &Arc<Self>,
+        watch: impl Fn(InputFile) -> InputFile,
+    ) -> Result<(Arc<dyn Source>, Vec<InputFile>)> {
+        let all = self.files()?;
+        let none =
+            || invalid!("{} has no partitions; name a catalog with rows", self.folder.display());
+        let first = watch(all.first().ok_or_else(none)?.find()?);
+        if self.is_distant() && all.len() > 1 {
+            let alone = parquet::Files::open(vec![first.clone()])?;
+            // A column that has no type here may have one in another partition.
+            if !alone.schema().flattened_fields().iter().any(|it| it.data_type().is_null()) {
+                return Ok((Arc::new(Distant::new(self.clone(), alone, all)), vec![first]));
+            }
+        }
+        let files = find_all(&all, &first)?;
+        let source = parquet::Files::open(files.clone())?;
+        self.check_has_all_rows(&source)?;
+        Ok((Arc::new(source), files))
+    }
+
     /// Its partitions. A catalog with no rows has none, and keeps its columns in a file of their own.
-    pub(crate) fn files(&self) -> Result<Vec<InputFile>> {
-        let partitions = self.partitions();
-        if self.properties.get("hats_nrows").is_some_and(|rows| rows == "0")
+    fn files(&self) -> Result<Vec<Partition>> {
+        let dataset = self.folder.join("dataset");
+        let partitions = match is_on_web(&dataset) {
+            true => listed::partitions(&self.folder, &self.properties)
+                .map(|all| Vec::from_iter(all.into_iter().map(Partition::Listed))),
+            false => Self::partitions(&dataset)
+                .map(|all| Vec::from_iter(all.into_iter().map(Box::new).map(Partition::Found))),
+        };
+        if self.promised_rows() == Some(0)
             && !partitions.as_ref().is_ok_and(|files| !files.is_empty())
-            && let Some(columns) = InputFile::at(&self.folder.join("dataset/_common_metadata"))?
+            && let Some(columns) = InputFile::at(&dataset.join("_common_metadata"))?
         {
-            return Ok(vec![columns]);
+            return Ok(vec![Partition::Found(columns.into())]);
         }
         partitions
     }
 
     /// Beside the partitions there may be other tables, such as a thumbnail that repeats some rows.
-    fn partitions(&self) -> Result<Vec<InputFile>> {
-        let dataset = self.folder.join("dataset");
-        if is_on_web(&dataset) {
-            return listed::partitions(&self.folder, &self.properties);
-        } else if is_remote(&dataset) {
+    fn partitions(dataset: &Path) -> Result<Vec<InputFile>> {
+        if is_remote(dataset) {
             return files::find(&dataset.join("Norder=*/**/*"));
         }
         let mut partitions = Vec::new();
-        for entry in fs::read_dir(&dataset).map_err(|cause| unreadable(&dataset, &cause))? {
-            let entry = entry.map_err(|cause| unreadable(&dataset, &cause))?;
+        for entry in fs::read_dir(dataset).map_err(|cause| unreadable(dataset, &cause))? {
+            let entry = entry.map_err(|cause| unreadable(dataset, &cause))?;
             if is_order(&entry.path()) {
                 partitions.extend(files::find(&entry.path())?);
             }
-        }
-        if partitions.is_empty() {
-            return Err(invalid!(
-                "{} has no partitions; name a catalog with rows",
-                dataset.display()
-            ));
         }
         partitions.sort_by(|left, right| left.path.cmp(&right.path));
         Ok(partitions)
     }
 
-    /// Opens the partitions, and checks that they have as many rows as the properties say.
-    pub(crate) fn open(&self, partitions: Vec<InputFile>) -> Result<Arc<dyn Source>> {
-        let source = Arc::new(parquet::Files::open(partitions)?);
-        let promised = self.properties.get("hats_nrows").and_then(|rows| rows.parse::<u64>().ok());
-        match promised.zip(source.rows()) {
+    pub(super) fn promised_rows(&self) -> Option<u64> {
+        self.properties.get("hats_nrows")?.parse().ok()
+    }
+
+    /// Checks that all its partitions have as many rows between them as the properties say.
+    pub(super) fn check_has_all_rows(&self, all: &dyn Source) -> Result<()> {
+        match self.promised_rows().zip(all.rows()) {
             Some((promised, found)) if promised != found => Err(invalid!(
                 "{} has {found} rows, but its properties say {promised}; \
                  copy it whole, or name one of its Norder folders to take only that",
                 self.folder.display()
             )),
-            _ => Ok(source),
+            _ => Ok(()),
         }
     }
 }

@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type};
 use skyweave_batch::{ColumnNames, FILLS_SKY_IN, convertible, unit_by_range, unit_of};
 use skyweave_error::{Result, invalid};
-use skyweave_sky::{Key, Position};
+use skyweave_sky::{Key, Position, Region};
 
 use super::position_in;
 use crate::Table;
@@ -40,6 +40,22 @@ impl Table {
         let table =
             self.keeping(&position, Some(kept), |of| valid_positions(of.column(0), of.column(1)))?;
         Ok((table, skipped))
+    }
+
+    /// The same table without the rows whose `position`, in these two columns, is outside all `regions`.
+    pub fn only_rows_in(&self, position: [&str; 2], regions: Vec<Region>) -> Result<Self> {
+        let keep = move |batch: &RecordBatch| {
+            let [ra, dec] = [numbers(batch.column(0))?, numbers(batch.column(1))?];
+            let rows =
+                ra.as_primitive::<Float64Type>().iter().zip(dec.as_primitive::<Float64Type>());
+            let is_kept = |(ra, dec): (Option<f64>, Option<f64>)| {
+                let position = ra.zip(dec).and_then(|(ra, dec)| Position::of_row(ra, dec).ok());
+                let is_inside = |at: Position| regions.iter().any(|it| it.contains(at.key(), at));
+                Some(position.is_none_or(is_inside))
+            };
+            Ok(rows.map(is_kept).collect())
+        };
+        self.keeping(&position, None, keep)
     }
 
     /// The keys of the `position` in these two columns, in order, unless there are over `most_rows`.

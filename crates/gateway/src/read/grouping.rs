@@ -55,6 +55,7 @@ impl Reader {
             digest,
             schema,
             upload_columns: Vec::new(),
+            upload_regions: Vec::new(),
             cuts: Vec::new(),
             may_vary: false,
             count_may_vary: false,

@@ -80,6 +80,7 @@ impl Reader {
             private_source,
             schema: task.schema().clone(),
             upload_columns: uploads.iter().enumerate().map(columns).collect(),
+            upload_regions: Vec::new(),
             cuts: if headings.is_empty() {
                 self.cuts_for(&task.binding().query, &state, version, run.partitions)
             } else {

@@ -87,15 +87,20 @@ impl Reader {
         let (state, version) = leaves.pinned.clone();
         let context = leaves.clone().context(empty, CancellationToken::new());
         let planner = leaves.clone();
+        let roles = Vec::from_iter(uploads.iter().map(|heading| heading.names.clone()));
         let plan = async move {
             let planned = planner.plan(&statement, context.clone(), Want::Rows).await?;
+            let regions =
+                Vec::from_iter(statement.uploads.iter().zip(roles).map(|(name, roles)| {
+                    planned.regions_read_of(name, [roles.ra.as_deref()?, roles.dec.as_deref()?])
+                }));
             // A stripe is a partial answer, which lacks the other stripes.
             let may_be_striped = planned.check_may_be_partial(&[]).is_ok();
             let striped = planned.only_task().ok().flatten().filter(|_| may_be_striped);
             let variation = (planned.may_vary(), planned.count_may_vary());
-            Ok((planned.schema().clone(), striped, variation, context.private_source()))
+            Ok((planned.schema().clone(), striped, variation, context.private_source(), regions))
         };
-        let (schema, striped, (may_vary, count_may_vary), private_source) =
+        let (schema, striped, (may_vary, count_may_vary), private_source, upload_regions) =
             leaves.aside(plan).await?;
         let cuts = striped
             .filter(|_| uploads.is_empty())
@@ -107,6 +112,7 @@ impl Reader {
             version,
             schema,
             upload_columns,
+            upload_regions,
             cuts,
             origin,
             digest,

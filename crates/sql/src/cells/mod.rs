@@ -16,4 +16,5 @@ pub(crate) use full::reads_inputs_twice;
 pub(crate) use leaf::CellsExec;
 pub(crate) use matching::{Planning, onto_cells};
 pub(crate) use operand::{Origin, substitute};
+pub(crate) use regions::exact_region;
 pub(crate) use scan::Scan;

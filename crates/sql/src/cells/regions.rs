@@ -11,7 +11,8 @@ use super::nearness::{Nearness, number, sky_call};
 /// A region that holds every row that passes `conditions`, and those of them that still need testing.
 pub(super) fn split(conditions: &[Expr], layout: &Layout) -> (Option<Region>, Vec<Expr>) {
     let mut rest = conditions.to_vec();
-    let exact = |(place, condition)| Some((place, exact_region(condition, layout)?));
+    let exact =
+        |(place, condition)| Some((place, exact_region(condition, &|of| is_position(of, layout))?));
     match conditions.iter().enumerate().find_map(exact) {
         Some((place, region)) => {
             rest.remove(place);
@@ -33,13 +34,17 @@ fn is_column(expression: &Expr, role: usize, layout: &Layout) -> bool {
     column == Some(role)
 }
 
-/// The region whose rows are exactly those that pass `condition`.
-fn exact_region(condition: &Expr, layout: &Layout) -> Option<Region> {
+/// The region whose rows are exactly those that pass `condition`. `is_position` tells the
+/// arguments that are a row's own position.
+pub(crate) fn exact_region(
+    condition: &Expr,
+    is_position: &dyn Fn(&[Expr]) -> bool,
+) -> Option<Region> {
     if let Some(Nearness { positions: [one, other], radius, is_exact: true }) =
         Nearness::of(condition)
     {
         let (_, centre) =
-            [(one, other), (other, one)].into_iter().find(|(own, _)| is_position(own, layout))?;
+            [(one, other), (other, one)].into_iter().find(|(own, _)| is_position(own))?;
         return Region::cone(Position::new(number(&centre[0])?, number(&centre[1])?).ok()?, radius)
             .ok();
     }
@@ -52,11 +57,11 @@ fn exact_region(condition: &Expr, layout: &Layout) -> Option<Region> {
             _ => None,
         };
         let cell = Cell::new(whole(order)?.try_into().ok()?, whole(right)?).ok()?;
-        return Region::moc([cell.keys()]).ok().filter(|_| is_position(position, layout));
+        return Region::moc([cell.keys()]).ok().filter(|_| is_position(position));
     }
     let (function, arguments) = sky_call(condition)?;
     let shape: Option<Vec<_>> = arguments[2..].iter().map(|of| of.as_literal().cloned()).collect();
-    function.region(&shape?).ok()?.filter(|_| is_position(&arguments[..2], layout))
+    function.region(&shape?).ok()?.filter(|_| is_position(&arguments[..2]))
 }
 
 /// A box around plain comparisons of RA and declination. A stored RA is from 0 up to 360.
