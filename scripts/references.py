@@ -17,7 +17,7 @@ PYTHON_CHAPTERS = {
     "Storing and asking": ["Sky"],
     "Answers": ["Result", "Partition"],
     "Regions": ["Region", "Cone", "Box", "Polygon", "MOC"],
-    "The tables of a receipt": ["Match"],
+    "The tables of a receipt": ["Match", "Within"],
     "Objects": ["Associate"],
     "Private spaces": ["Space"],
     "Probabilities": ["Prior"],

@@ -28,6 +28,7 @@ from skyweave.opening import connect, open
 from skyweave.partitions import Partition
 from skyweave.priors import Prior
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
+from skyweave.region_sets import Within
 from skyweave.regions import MOC, Box, Cone, Polygon, Region
 from skyweave.result import Result
 from skyweave.sky import Sky
@@ -64,6 +65,7 @@ __all__ = [
     "Sky",
     "Space",
     "Unavailable",
+    "Within",
     "connect",
     "match",
     "open",

@@ -11,6 +11,7 @@ from skyweave._call import Call
 from skyweave._question import Question
 from skyweave.errors import Error, InvalidInput, OutcomeUnknown, Unavailable
 from skyweave.matches import Match
+from skyweave.region_sets import Within
 
 
 def matches(match: object, radius: object) -> list[tuple[str, Question]]:
@@ -27,8 +28,10 @@ def matches(match: object, radius: object) -> list[tuple[str, Question]]:
     return [(name, _as_match(name, given)._asked(name)) for name, given in wanted]
 
 
-def _as_match(name: str, given: object) -> Match:
-    return given if isinstance(given, Match) else Match(_radius(f"match[{name!r}]", given))
+def _as_match(name: str, given: object) -> Match | Within:
+    if isinstance(given, Match | Within):
+        return given
+    return Match(_radius(f"match[{name!r}]", given))
 
 
 def _radius(name: str, given: object) -> float | str:
@@ -40,7 +43,7 @@ def _radius(name: str, given: object) -> float | str:
 def _has_match(given: object) -> bool:
     many = given.values() if isinstance(given, Mapping) else given
     many = many if isinstance(given, Mapping | list | tuple) else [given]
-    return any(isinstance(item, Match) for item in many)
+    return any(isinstance(item, Match | Within) for item in many)
 
 
 def _radii(match: object, radius: object) -> list[tuple[str, float | str]]:

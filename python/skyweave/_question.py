@@ -22,6 +22,8 @@ class Pairing(NamedTuple):
     at_epoch: str | None
     sigma: float | None
     prior: tuple[float, float | None, int] | None
+    credible_level: float | None = None
+    """If set, the right side is a set of regions."""
 
     @classmethod
     def checked(

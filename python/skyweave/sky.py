@@ -17,7 +17,7 @@ from skyweave._call import Call
 from skyweave._follower import Follower, completing
 from skyweave._ids import listed_ids
 from skyweave._outbox import Outbox, is_too_late
-from skyweave._question import Grouping, Pairing, Question, Statement, version
+from skyweave._question import Grouping, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, searched, sources, with_indexes
 from skyweave._submitted import Submitted
 from skyweave._tables import Names, sending
@@ -25,6 +25,7 @@ from skyweave._times import At
 from skyweave.errors import Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
 from skyweave.priors import Prior
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
+from skyweave.region_sets import checked_regions, pairing_of
 from skyweave.regions import Region
 from skyweave.result import Result
 from skyweave.spaces import Space
@@ -130,6 +131,7 @@ class Sky:
             match: The catalogs whose pairs with these rows go in the receipt. With `catalog`
                 itself, those include the pairs inside the batch, once each. For columns, the
                 nearest rows or a filter, give a dict with a `Match` or a radius for each catalog.
+                For a set of regions, give a `Within`.
             radius: One radius, or a dict of one for each catalog, which makes `match` optional.
             part: `(i, n)` makes this part i, from 0, of a bulk load. Its n parts share a key,
                 may be sent at once from anywhere, and become visible together.
@@ -445,7 +447,8 @@ class Sky:
                 find the nearest at any distance. The right side may then have 50 million rows.
                 A string names a right column that gives each row a radius of its own, of up to
                 10 degrees, in its declared unit or else in arcseconds. A row whose radius is
-                null, NaN or negative matches nothing.
+                null, NaN or negative matches nothing. If the right side is a set of regions, give
+                a `Within` instead. Then only the left rows can be filtered, or give columns.
             by: With such a column, `"scaled"` ranks the nearest by separation over radius.
             region: Selects left rows only, and the lone right rows of `keep="both"`.
             find: `"all"`, the `k` `"nearest"` (ties go to the smaller id), or `"mutual"` nearest.
@@ -502,7 +505,7 @@ class Sky:
         right_names = right_names._replace(**_motion.declared("right_", *theirs))
         left, right, indexes = with_indexes(left, right)
         left_source, right_source, uploads = sources(left, left_names, right, right_names)
-        pairing = Pairing.checked(right_source, radius, find, k, keep, at_epoch, sigma, prior, by)
+        pairing = pairing_of(right_source, radius, find, k, keep, at_epoch, sigma, prior, by)
         question = Question.checked(left_source, pairing, region, columns, where, at, batch)
         question.columns.extend(indexes)
         sides = (side if isinstance(side, str) else "a table" for side in (left, right))
@@ -781,6 +784,45 @@ class Sky:
         ):
             return self._open().withdraw(catalog, ids, (key, spare_key.text), call)
 
+    def put_regions(
+        self,
+        catalog: str,
+        regions: Mapping[str, Any],
+        *,
+        key: str | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Stores named regions in a set, atomically, and returns the first version with them.
+
+        They replace any that have the same names. `withdraw` removes regions by name, and `Within`
+        matches rows with them. A set has versions, an owner and back-ups, as any catalog has.
+
+        Args:
+            catalog: The set, which the first call creates.
+            regions: For each name, anything that `region=` takes, or the path or address of a FITS
+                file, which may be gzipped. That has a MOC or a HEALPix map of probability: a flat
+                one with `PROB` in either ordering, or a multi-order one with `UNIQ` and
+                `PROBDENSITY`. A map is in equatorial coordinates, and adds up to 1 within 1%.
+            key: The same key with the same regions returns the same version, and changes nothing.
+                If none is given, one is made.
+
+        Raises:
+            InvalidInput: A region is not sound, or `catalog` is not a set. Nothing was changed.
+            Conflict: The key was used for something else.
+            OutcomeUnknown: The regions may have been stored. Send the same key again.
+
+        >>> version = sky.put_regions("watch", {"ours": skyweave.Cone(10, 20, 0.5)}, key="list-1")
+        >>> sky.match("optical", "watch", skyweave.Within()).to_arrow().to_pylist()
+        [{'left_id': 1, 'right_id': 'ours', 'credible_level': None}]
+        """
+        catalog, checked = text("catalog", catalog), checked_regions(regions)
+        key = None if key is None else text("key", key)
+        with (
+            _batch.spare_key(key) as spare_key,
+            Call("put regions", self._seconds(timeout), self._progress) as call,
+        ):
+            return self._open().put_regions(catalog, checked, (key, spare_key.text), call)
+
     def merge_objects(
         self,
         catalog: str,
@@ -987,6 +1029,7 @@ class Sky:
         for table in given:
             answer = answer.made_from(table._answer) if isinstance(table, Result) else answer
         pairing = question.pairing if isinstance(question, Question) else None
+        pairing = None if pairing and pairing.credible_level else pairing
         radius = pairing and (math.inf if pairing.radius_arcsec is None else pairing.radius_arcsec)
         result = Result(answer, *limits, radius)
         result._way_to_read = self._way_to_read

@@ -47,6 +47,9 @@ CALLS = {
     "Sky.retract": lambda sky, _, **limit: sky.retract("stars", "first", **limit),
     "Sky.retain": lambda sky, _, **limit: sky.retain("stars", days=1, **limit),
     "Sky.withdraw": lambda sky, _, **limit: sky.withdraw("stars", ids=[1], key="k", **limit),
+    "Sky.put_regions": lambda sky, _, **limit: sky.put_regions(
+        "watch", {"a": skyweave.Cone(0, 0, 1)}, **limit
+    ),
     "Sky.merge_objects": lambda sky, _, **limit: sky.merge_objects("stars", {1: 2}, **limit),
     "Sky.drop": lambda sky, _, **limit: sky.drop("stars", **limit),
     "Sky.expire": lambda sky, _, **limit: sky.expire(1, **limit),

@@ -50,6 +50,7 @@ def reader():
         "docs/start/tutorial.md",
         "docs/guides/night.md",
         "docs/guides/changing-rows.md",
+        "docs/guides/regions.md",
         "docs/guides/objects.md",
         "docs/reference/motion.md",
         "docs/start/same-star.md",

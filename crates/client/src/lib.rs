@@ -45,6 +45,7 @@ mod partitions;
 mod patch;
 mod pulse;
 mod receipt;
+mod regions;
 mod rereading;
 mod row_hashes;
 mod running;
@@ -70,6 +71,7 @@ pub use history::{BatchSummary, Following};
 pub use input::{Batch, Input};
 pub use opening::{on_own_thread, open_table};
 pub use outbox::Outbox;
+pub use regions::NewRegion;
 pub use session::Session;
 pub use sky::Sky;
 pub use skyweave_backup::Summary as BackupSummary;
@@ -78,7 +80,7 @@ pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::{NullValue, Opening, Table};
 pub use skyweave_ledger::{
     Association, EVERYONE, Event, Grant, Layout, Match, MatchList, ObjectOptions, ObjectRules,
-    OwnRadii, Part, Placing, Retention, Space, Status, Time, Version, split_name,
+    OwnRadii, Part, Placing, Retention, Space, Status, Time, Version, Within, split_name,
 };
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Server, Timings,

@@ -57,7 +57,7 @@ mod web;
 pub use astropy::fk5_in_icrs;
 pub use batch::Batches;
 pub use csv::{csv_header, csv_rows};
-pub use fits::read_moc;
+pub use fits::{read_area, read_moc};
 pub use format::Format;
 pub use frames::{left_open_by_keywords, mark_frame};
 pub use hats::{HatsCatalog, HatsCollection, RowsByCell};

@@ -129,6 +129,7 @@ fn query(bytes: &mut Unstructured<'_>) -> Result<Query> {
     };
     Ok(Query {
         own_radii: None,
+        within: None,
         at_epoch: None,
         uncertainty: Default::default(),
         batch: bytes.ratio(1, 16)?.then(|| "first".into()),

@@ -276,6 +276,15 @@ impl Catalog {
         retracted.max(self.totals().last).max(self.retention.lapsed().at)
     }
 
+    /// A version up to `at` since which it had not changed by then. It is the earliest, if that is known.
+    pub fn last_changed_by(&self, at: Version) -> Version {
+        match self.totals_at(at) {
+            _ if self.last_changed() <= at => self.last_changed(),
+            Ok(totals) if !self.has_retracted_between(totals.last, at) => totals.last,
+            _ => at,
+        }
+    }
+
     /// The versions of the events after `version`, in order, each with the version of its batch.
     /// Within a version, retractions come first.
     ///

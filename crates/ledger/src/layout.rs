@@ -11,6 +11,9 @@ use skyweave_store::{Packing, Roles};
 
 use crate::{Motion, schema_bytes};
 
+/// The column in which a set of regions has their shapes.
+pub const REGION_COLUMN: &str = "skyweave_region";
+
 /// The columns of a catalog at some version, or of some of its segments.
 ///
 /// A segment has these columns and then two more: each row's key, and its place in its batch.
@@ -55,6 +58,14 @@ impl Layout {
     /// Whether this is the layout of a saved result. A catalog's roles are three different columns.
     pub fn is_saved(&self) -> bool {
         self.ra == self.dec
+    }
+
+    /// Whether its rows are named regions.
+    pub fn is_set_of_regions(&self) -> bool {
+        let has_shapes = |field: &Field| *field.data_type() == DataType::Binary;
+        !self.is_saved()
+            && *self.schema.field(self.id).data_type() == DataType::Utf8
+            && self.schema.fields().find(REGION_COLUMN).is_some_and(|(_, field)| has_shapes(field))
     }
 
     /// Succeeds unless this is a saved result, which is called `name`.

@@ -40,6 +40,22 @@ pub struct Match {
     /// If set, this takes the place of the radius.
     #[serde(default)]
     pub own_radii: Option<OwnRadii>,
+    /// If set, the catalog is a set of regions, and the radius must be unlimited.
+    #[serde(default)]
+    pub within: Option<Within>,
+}
+
+/// Pairs each left row with every region of a set that holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Within {
+    /// A map of probability holds the places whose credible levels are no more than this.
+    pub level: f64,
+}
+
+impl Default for Within {
+    fn default() -> Self {
+        Self { level: 0.9 }
+    }
 }
 
 /// A radius for each right row, within which it is the partner of any left row.
@@ -67,6 +83,7 @@ impl Match {
             columns,
             conditions,
             own_radii: None,
+            within: None,
         }
     }
 

@@ -50,7 +50,9 @@ fn describe(query: &Query) -> String {
     let (left, place) = (name(&query.left), query.region.as_ref().map_or("", |_| " in a region"));
     let Some(join) = &query.join else { return format!("search {left}{place}") };
     let (right, arcsec) = (name(&join.right), join.radius.angle().arcsec() as f32);
-    if join.radius == skyweave_sky::Radius::UNLIMITED {
+    if query.within.is_some() {
+        return format!("match {left} with the regions of {right}{place}");
+    } else if join.radius == skyweave_sky::Radius::UNLIMITED {
         return format!("match {left} with the nearest in {right}{place}");
     }
     format!("match {left} with {right} at {arcsec}\"{place}")

@@ -48,6 +48,7 @@ mod query;
 mod question;
 mod radii;
 mod reach;
+mod region_rows;
 mod schedule;
 mod screen;
 mod separately;
@@ -65,6 +66,7 @@ mod unlimited;
 pub mod walk;
 mod whole;
 mod widened;
+mod within;
 mod xor;
 
 pub use answer::PIECE_BYTES;
@@ -98,6 +100,7 @@ pub use precision::compare_in_full;
 pub use pushdown::{Pushdown, Stage, Test, relabel, session_config};
 pub use query::{Join, Query, Source};
 pub use question::{Language, Question, Statement};
+pub use region_rows::{MOST_SET_BYTES, add_regions, rows_of_region};
 pub use schedule::schedule;
 pub use skyweave_ledger::{AtEpoch, Condition, Find, Keep, Side, Uncertainty};
 pub use sort_keys::needs_sort_key;
@@ -110,3 +113,4 @@ pub use unit::{
 };
 pub use units::{Units, is_unitless, keeps_unit, operator_of};
 pub use whole::{is_long, round_exactly};
+pub use within::Lookup;

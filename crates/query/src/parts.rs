@@ -17,7 +17,7 @@ use crate::{Plan, Side, Task, Unit};
 impl Task {
     /// False for a match with a prior, for a probability needs all of a row's candidates in one place.
     pub fn can_be_parted(&self) -> bool {
-        self.binding().query.uncertainty.prior.is_none()
+        self.binding().query.uncertainty.prior.is_none() && self.binding().query.within.is_none()
     }
 
     /// What each part is asked. The left rows must be [carried](crate::Carried).

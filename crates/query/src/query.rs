@@ -1,7 +1,9 @@
 //! What a caller asks. Everything here changes the answer; nothing here tunes speed.
 
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::{AtEpoch, Condition, Find, Keep, Match, OwnRadii, Uncertainty, Version};
+use skyweave_ledger::{
+    AtEpoch, Condition, Find, Keep, Match, OwnRadii, Uncertainty, Version, Within,
+};
 use skyweave_sky::{Radius, Region};
 
 /// A search of one table or, with a [`Join`], a match of two.
@@ -35,6 +37,10 @@ pub struct Query {
     /// If set, this takes the place of the join's radius, which must be unlimited.
     #[serde(default)]
     pub own_radii: Option<OwnRadii>,
+    /// If set, the join's right side is a set of regions, and its radius must be unlimited. The answer
+    /// has `credible_level` in place of `sep_arcsec`.
+    #[serde(default)]
+    pub within: Option<Within>,
 }
 
 impl Query {
@@ -56,6 +62,7 @@ impl Query {
             conditions: Vec::new(),
             at: None,
             own_radii: None,
+            within: None,
         }
     }
 
@@ -77,6 +84,7 @@ impl Query {
             columns,
             conditions,
             own_radii,
+            within,
             name: _,
         } = wanted.clone();
         let join = Some(Join { right: Source::Catalog(right), radius, find, keep });
@@ -87,6 +95,7 @@ impl Query {
             columns,
             conditions,
             own_radii,
+            within,
             ..Self::search(Source::Catalog(catalog.into()))
         }
     }

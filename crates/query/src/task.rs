@@ -15,6 +15,7 @@ use crate::filter::Filter;
 use crate::grammar::check_size;
 use crate::terms::Scope;
 use crate::unit::naming_bytes;
+use crate::within::level_field;
 use crate::{Pushdown, Query, Side, Slice, Source, Stage, Unit};
 
 /// A request is in memory as it was planned, as it is packed and as it is sent.
@@ -142,6 +143,8 @@ pub struct Task {
     /// The columns of the outputs, which are those of the answer unless there is a stage.
     pub(crate) built: SchemaRef,
     schema: SchemaRef,
+    /// For a match with regions, this has the filters.
+    left_search: Option<Arc<Self>>,
     /// A night's batches share a task, so each of these is worked out only once.
     for_group: OnceLock<Result<Arc<Self>>>,
     pub(crate) spread: OnceLock<Result<Arc<Self>>>,
@@ -154,7 +157,8 @@ pub struct Task {
 pub enum Output {
     /// A column of a side's layout.
     Column(Side, usize),
-    /// The separation of a pair in arcseconds, or null for a row without a partner.
+    /// The separation of a pair in arcseconds, or null for a row without a partner. In a match with
+    /// regions, it is the credible level.
     Separation,
     /// One of the numbers that a match by errors gives for a pair, by its place in `SCORES`.
     Score(usize),
@@ -214,6 +218,11 @@ impl Task {
                     layout.check_has_positions(name)?;
                 }
             }
+        }
+        binding.check_regions()?;
+        if query.within.is_some() {
+            let task = Self::assemble(binding, Arc::default(), None)?;
+            return Ok(Self { left_search: Some(task.make_left_search(stop)?.into()), ..task });
         }
         binding.check_radius_column()?;
         binding.check_motion()?;
@@ -277,6 +286,7 @@ impl Task {
             outputs,
             built,
             schema,
+            left_search: None,
             for_group,
             spread,
             carried_places,
@@ -293,6 +303,11 @@ impl Task {
     pub fn for_group(&self) -> Result<Arc<Self>> {
         let make = || self.varied(Binding { is_for_group: true, ..self.binding.clone() });
         self.for_group.get_or_init(make).clone()
+    }
+
+    /// If this is a match with regions, the search whose rows are to be [looked up](crate::Lookup).
+    pub fn left_search(&self) -> Option<&Arc<Self>> {
+        self.left_search.as_ref()
     }
 
     /// A number that no other task has, by which a node that has been sent this one knows it again.
@@ -326,6 +341,9 @@ impl Task {
 
     /// The columns of a side's segments that answering may read, in order.
     pub fn columns_read(&self, side: Side) -> Vec<usize> {
+        if let Some(search) = self.left_search.as_ref().filter(|_| side == Side::Left) {
+            return search.columns_read(side);
+        }
         let layout = self.layout(side);
         // In a self-match, the two sides are the same segments.
         let is_ours = |other: Side| other == side || self.has_one_source();
@@ -442,12 +460,14 @@ fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Outpu
             let id = layout.schema.field(layout.id).clone();
             choose(Output::Column(side, layout.id), id.with_name(format!("{side}_id")));
         }
-        choose(Output::Separation, separation_field());
+        choose(Output::Separation, query.within.map_or_else(separation_field, |_| level_field()));
         for (number, (name, ucd)) in SCORES.into_iter().enumerate().take(score_count(query)) {
             let field = Field::new(name, DataType::Float64, true);
             choose(Output::Score(number), field.with_metadata([("ucd".into(), ucd.into())].into()));
         }
     }
+    // A region has no columns to add.
+    let sides = if query.within.is_some() { &sides[..1] } else { sides };
     let everything = ["*".to_owned()];
     let is_bare_search = query.join.is_none() && query.columns.is_empty();
     let by_name: Vec<_> = sides.iter().map(|(_, layout)| columns_by_name(&layout.schema)).collect();

@@ -16,7 +16,7 @@ const MOST_RIGHT_ROWS: u64 = 50_000_000;
 impl Binding {
     /// Whether this is such a match.
     pub fn has_no_radius(&self) -> bool {
-        self.typical_radius() == Radius::UNLIMITED
+        self.typical_radius() == Radius::UNLIMITED && self.query.within.is_none()
     }
 
     pub(crate) fn check_unlimited(&self, tests_pairs: bool) -> Result<()> {

@@ -110,6 +110,11 @@ impl Cell {
         ((face + gather(0) + width * gather(1)) % count) as usize
     }
 
+    /// Its index among the cells of its order in the RING scheme.
+    pub fn ring_index(self) -> u64 {
+        cdshealpix::nested::get(self.order).to_ring(self.index())
+    }
+
     /// The centre of the cell.
     pub fn centre(self) -> Position {
         let (ra, dec) = cdshealpix::nested::center(self.order, self.index());

@@ -59,6 +59,22 @@ impl Region {
     }
 }
 
+/// A region to put in a set.
+#[derive(FromPyObject)]
+pub(crate) enum RegionOrFile<'py> {
+    Region(Bound<'py, Region>),
+    File(std::path::PathBuf),
+}
+
+impl From<RegionOrFile<'_>> for client::NewRegion {
+    fn from(given: RegionOrFile<'_>) -> Self {
+        match given {
+            RegionOrFile::Region(region) => Self::Plain(region.get().0.clone()),
+            RegionOrFile::File(path) => Self::File(path),
+        }
+    }
+}
+
 /// The radius in arcseconds that takes in just the distances of at most `degrees`.
 #[pyfunction]
 pub(crate) fn arcsec_up_to_degrees(degrees: f64) -> f64 {

@@ -1,5 +1,6 @@
 //! The calls on a store, and their arguments in the client's own types.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
@@ -15,7 +16,7 @@ use crate::answer::Answer;
 use crate::call::{Waiter, guarded, raise};
 use crate::history::{BatchFields, Following, Ids, batch_fields};
 use crate::receipt::receipt_fields;
-use crate::region::Region;
+use crate::region::{Region, RegionOrFile};
 use crate::table::Table;
 
 /// An `Associate`'s `position`, `new_id`, `time` and `found_where`.
@@ -248,6 +249,19 @@ impl Sky {
         Ok(waiter.wait_for_change(python, withdraw)?.0)
     }
 
+    fn put_regions(
+        &self,
+        python: Python<'_>,
+        set: &str,
+        regions: BTreeMap<String, RegionOrFile<'_>>,
+        keys: (Option<String>, String),
+        waiter: Waiter,
+    ) -> PyResult<u64> {
+        let regions = regions.into_iter().map(|(name, region)| (name, region.into())).collect();
+        let put = || self.0.put_regions_with_spare_key((set, regions), keys, waiter.call());
+        Ok(waiter.wait_for_change(python, put)?.0)
+    }
+
     fn merge_objects(
         &self,
         python: Python<'_>,
@@ -415,6 +429,7 @@ struct Pairing {
     at_epoch: Option<String>,
     sigma: Option<f64>,
     prior: Option<(f64, Option<f64>, u8)>,
+    credible_level: Option<f64>,
 }
 
 #[derive(FromPyObject)]
@@ -426,7 +441,7 @@ enum NameOrUpload {
 impl Question<'_> {
     /// The table of a receipt that asks this about its batch.
     fn into_match(self, name: String) -> PyResult<Match> {
-        let Query { join, at_epoch, uncertainty, columns, conditions, own_radii, .. } =
+        let Query { join, at_epoch, uncertainty, columns, conditions, own_radii, within, .. } =
             self.into_query()?;
         let Some(Join { right: Source::Catalog(catalog), radius, find, keep }) = join else {
             return Err(raise(client::Error::internal("a match names no catalog")));
@@ -442,6 +457,7 @@ impl Question<'_> {
             columns,
             conditions,
             own_radii,
+            within,
         })
     }
 
@@ -450,7 +466,9 @@ impl Question<'_> {
         let condition = |(name, sql): (Option<String>, _)| Condition { sql, side: name.map(side) };
         let at_epoch = self.pairing.as_ref().and_then(|pairing| pairing.at_epoch.as_deref());
         let radii = self.pairing.as_ref().and_then(|pairing| pairing.own_radii.clone());
+        let level = self.pairing.as_ref().and_then(|pairing| pairing.credible_level);
         Ok(Query {
+            within: level.map(|level| client::Within { level }),
             own_radii: radii.map(|(column, is_scaled)| client::OwnRadii { column, is_scaled }),
             at_epoch: at_epoch.map(str::parse).transpose().map_err(raise)?,
             uncertainty: self.pairing.as_ref().map(Pairing::uncertainty).unwrap_or_default(),
@@ -524,7 +542,7 @@ fn catalog_fields(python: Python<'_>, catalog: CatalogSummary) -> PyResult<Bound
     fields.set_item("retention_days", catalog.retention_days)?;
     fields.set_item("owner", &catalog.ownership.owner)?;
     let grants = catalog.ownership.grants.iter().map(|(user, grant)| (user, grant.name()));
-    fields.set_item("shared_with", std::collections::BTreeMap::from_iter(grants))?;
+    fields.set_item("shared_with", BTreeMap::from_iter(grants))?;
     Ok(fields)
 }
 

@@ -3,7 +3,8 @@
 use std::num::NonZeroU16;
 
 use skyweave_client::{
-    Answer, AtEpoch, Condition, Find, Join, Keep, OwnRadii, Prior, Query, Radius, Side, Uncertainty,
+    Answer, AtEpoch, Condition, Find, Join, Keep, OwnRadii, Prior, Query, Radius, Side,
+    Uncertainty, Within,
 };
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::Format;
@@ -19,6 +20,11 @@ pub(crate) struct QuestionOptions {
     /// of RIGHT that gives each row its own. Only --sigma and --find nearest can do without one
     #[arg(short, long, value_parser = values::limit, allow_hyphen_values = true)]
     radius: Option<values::Limit>,
+    /// RIGHT is a set of regions: pair each row with those that hold it. A map of probability holds
+    /// the places up to this credible level [default: 0.9]
+    #[arg(long, value_name = "LEVEL", num_args = 0..=1, require_equals = true)]
+    #[arg(conflicts_with_all = ["radius", "sigma"])]
+    within: Option<Option<f64>>,
     /// Keep the pairs that are within so many standard deviations, by the errors of both rows
     #[arg(long, value_name = "K", allow_hyphen_values = true)]
     sigma: Option<f64>,
@@ -143,8 +149,11 @@ impl QuestionOptions {
     ) -> Result<Asked> {
         // These fail in no time, whereas opening a CSV file reads all of it.
         let (find, region) = (FindChoice::with_k(self.find, self.k)?, self.region.for_engine()?);
+        let within =
+            self.within.map(|level| level.map_or_else(Within::default, |level| Within { level }));
         let unlimited =
-            (matches!(find, Find::Nearest(_)) || self.sigma.is_some()).then_some(Radius::UNLIMITED);
+            (matches!(find, Find::Nearest(_)) || self.sigma.is_some() || within.is_some())
+                .then_some(Radius::UNLIMITED);
         let radius = self.radius.as_ref().map(|it| it.radius).or(unlimited).ok_or_else(|| {
             invalid!("the match has no radius; give --radius or --sigma, or --find nearest for any distance")
         })?;
@@ -165,6 +174,7 @@ impl QuestionOptions {
             conditions,
             at,
             own_radii,
+            within,
             ..Query::search(left)
         };
         let uploads = sides.files.iter().map(|file| file.input.clone()).collect();

@@ -3,7 +3,9 @@
 use std::num::NonZeroU16;
 
 use clap::ValueEnum;
-use skyweave_client::{Condition, Keep, Match, MatchList, Prior, Radius, Side, Uncertainty};
+use skyweave_client::{
+    Condition, Keep, Match, MatchList, Prior, Radius, Side, Uncertainty, Within,
+};
 use skyweave_error::{Result, invalid};
 
 use super::question::{ByChoice, FindChoice, KeepChoice};
@@ -11,10 +13,15 @@ use super::values;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Matches")]
+#[command(group = clap::ArgGroup::new("tables").args(["matches", "within"]).multiple(true))]
 pub(crate) struct ReceiptOptions {
     /// Match the rows with this catalog; may be repeated. The match's NAME is the catalog's by default
     #[arg(long = "match", value_name = "[NAME:]CATALOG[=RADIUS]")]
     matches: Vec<String>,
+    /// Pair the rows with the regions of this set that hold them; may be repeated. A map of probability
+    /// holds the places up to the credible LEVEL, by default 0.9
+    #[arg(long, value_name = "[NAME:]SET[=LEVEL]")]
+    within: Vec<String>,
     /// The radius of each match that has none, in arcseconds or with a unit. Any radius may instead
     /// name a column of the catalog, which gives each of its rows its own
     #[arg(short, long, requires = "matches")]
@@ -63,7 +70,9 @@ pub(crate) struct ReceiptOptions {
 
 impl ReceiptOptions {
     pub(crate) fn matches(&self) -> Result<MatchList> {
-        let plain = self.matches.iter().map(|text| self.plain(text)).collect::<Result<Vec<_>>>()?;
+        let by_radius = self.matches.iter().map(|text| self.plain(text));
+        let by_region = self.within.iter().map(|text| with_regions(text));
+        let plain = by_radius.chain(by_region).collect::<Result<Vec<_>>>()?;
         let options = [
             ("--columns", &self.columns),
             ("--find", &self.find),
@@ -103,18 +112,7 @@ impl ReceiptOptions {
             radius.transpose().map_err(|error| error.within(format_args!("--match {text}")))?;
         let (radius, column) = limit.map_or((Radius::UNLIMITED, None), |it| (it.radius, it.column));
         let own_radii = ByChoice::default().with_column(column)?;
-        let (name, catalog) = names.split_once(':').unwrap_or((names, names));
-        // The name becomes that of a file.
-        if name != catalog && (name.trim().is_empty() || name.contains(['/', '\\'])) {
-            return Err(invalid!(
-                "--match {text}: give a name before the colon, with no slash in it"
-            ));
-        }
-        Ok(Match {
-            name: name.trim().into(),
-            own_radii,
-            ..Match::all_pairs(catalog.trim(), radius)
-        })
+        Ok(Match { radius, own_radii, ..named(("--match", text), names)? })
     }
 
     /// `plain` with all that the other options say about it.
@@ -135,7 +133,11 @@ impl ReceiptOptions {
         })?;
         let column = plain.own_radii.clone().map(|radii| radii.column);
         let own_radii = by.unwrap_or_default().with_column(column)?;
-        if sigma.is_none() && own_radii.is_none() && plain.radius == Radius::UNLIMITED {
+        if sigma.is_none()
+            && own_radii.is_none()
+            && plain.within.is_none()
+            && plain.radius == Radius::UNLIMITED
+        {
             return Err(invalid!("add =RADIUS, or give --radius"));
         }
         let completeness =
@@ -165,6 +167,28 @@ impl ReceiptOptions {
             ..plain.clone()
         })
     }
+}
+
+/// The match that `[NAME:]CATALOG` names, as yet with no radius. It is part of the `text` of an `option`.
+fn named((option, text): (&str, &str), names: &str) -> Result<Match> {
+    let (name, catalog) = names.split_once(':').unwrap_or((names, names));
+    // The name becomes that of a file.
+    if name != catalog && (name.trim().is_empty() || name.contains(['/', '\\'])) {
+        return Err(invalid!("{option} {text}: give a name before the colon, with no slash in it"));
+    }
+    Ok(Match { name: name.trim().into(), ..Match::all_pairs(catalog.trim(), Radius::UNLIMITED) })
+}
+
+/// The match that `[NAME:]SET[=LEVEL]` asks for.
+fn with_regions(text: &str) -> Result<Match> {
+    let (names, within) = match text.split_once('=') {
+        Some((names, level)) => {
+            let unreadable = |_| invalid!("--within {text}: give a credible level, such as 0.9");
+            (names, Within { level: level.trim().parse().map_err(unreadable)? })
+        }
+        None => (text, Within::default()),
+    };
+    Ok(Match { within: Some(within), ..named(("--within", text), names)? })
 }
 
 /// What follows `NAME=` in `text`, if that names `wanted`.

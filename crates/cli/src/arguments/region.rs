@@ -9,7 +9,7 @@ use skyweave_reference as reference;
 
 use super::values;
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 #[group(multiple = false)]
 #[command(next_help_heading = "Region (in degrees; in a match, it selects left rows only)")]
 pub(crate) struct RegionOptions {
@@ -31,6 +31,19 @@ pub(crate) struct RegionOptions {
 }
 
 impl RegionOptions {
+    /// The region that a text such as `cone:10,20,1` spells, if it begins with the name of one of these options.
+    pub(crate) fn of_text(text: &str) -> Result<Option<Region>> {
+        let mut options = Self::default();
+        match text.split_once(':') {
+            Some(("cone", numbers)) => options.cone = Some(values::degrees(numbers)?),
+            Some(("box", numbers)) => options.rectangle = Some(values::degrees(numbers)?),
+            Some(("polygon", numbers)) => options.polygon = Some(values::vertices(numbers)?),
+            Some(("moc", cells)) => options.moc = Some(cells.into()),
+            _ => {}
+        }
+        options.for_engine()
+    }
+
     pub(crate) fn for_engine(&self) -> Result<Option<Region>> {
         let cone = self.cone.map(|[ra, dec, radius]| {
             Region::cone(Position::new(ra, dec)?, Angle::up_to_degrees(radius))

@@ -41,7 +41,7 @@ pub(crate) struct Ingest {
     #[arg(long)]
     key: Option<String>,
     /// Write the pairs of each match to FOLDER/NAME.parquet
-    #[arg(short, long, value_name = "FOLDER", requires = "matches")]
+    #[arg(short, long, value_name = "FOLDER", requires = "tables")]
     output: Option<PathBuf>,
     /// PATH is part I, from 0, of a load that appears once all N parts are in
     #[arg(long, value_name = "I/N", value_parser = values::part, requires = "key")]

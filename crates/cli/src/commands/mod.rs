@@ -14,6 +14,7 @@ mod kafka;
 mod merge_objects;
 mod nodes;
 mod owning;
+mod put_regions;
 mod queries;
 mod search;
 mod secrets;
@@ -47,6 +48,7 @@ pub(crate) enum Command {
     Retract(change::Retract),
     Retain(change::Retain),
     Withdraw(withdraw::Withdraw),
+    PutRegions(put_regions::PutRegions),
     MergeObjects(merge_objects::MergeObjects),
     Drop(change::Drop),
     Expire(change::Expire),
@@ -95,6 +97,7 @@ impl Command {
             Self::Retract(command) => command.run()?,
             Self::Retain(command) => command.run()?,
             Self::Withdraw(command) => command.run()?,
+            Self::PutRegions(command) => command.run()?,
             Self::MergeObjects(command) => command.run()?,
             Self::Drop(command) => command.run()?,
             Self::Expire(command) => command.run()?,

@@ -62,6 +62,7 @@ impl Ask {
         };
         let query = Query {
             own_radii: None,
+            within: None,
             at_epoch: None,
             uncertainty: Default::default(),
             batch: None,

@@ -15,9 +15,7 @@ use crate::input::InputFile;
 
 /// The ranges of order-29 indices that the MOC in a FITS file covers.
 pub fn read_moc(path: &Path) -> Result<Vec<Range<Key>>> {
-    let file = InputFile::at(path)?;
-    let file =
-        file.ok_or_else(|| invalid!("there is no file {}; check the path", path.display()))?;
+    let file = file_at(path)?;
     let refusal =
         |why: &str| invalid!("{file} is not a MOC of the sky in ICRS, for {why}; give one that is");
     let tables = tables::choose(&file)?;
@@ -46,9 +44,20 @@ pub fn read_moc(path: &Path) -> Result<Vec<Range<Key>>> {
         let (ranges, []) = numbers.as_chunks() else { return Err(refusal("a range has no end")) };
         return Ok(ranges.iter().map(|&[start, end]| start..end).collect());
     }
-    let keys = |unique: u64| {
-        let order = (unique / 4).checked_ilog(4).ok_or_else(|| refusal("a cell is below 4"))?;
-        Ok(Cell::new(order as u8, unique - (4 << (2 * order)))?.keys())
-    };
-    numbers.into_iter().map(keys).collect()
+    if numbers.iter().any(|&unique| unique < 4) {
+        return Err(refusal("a cell is below 4"));
+    }
+    numbers.into_iter().map(|unique| Ok(cell_of_unique(unique)?.keys())).collect()
+}
+
+pub(super) fn file_at(path: &Path) -> Result<InputFile> {
+    let file = InputFile::at(path)?;
+    file.ok_or_else(|| invalid!("there is no file {}; check the path", path.display()))
+}
+
+/// The cell that has this number in the NUNIQ scheme.
+pub(super) fn cell_of_unique(unique: u64) -> Result<Cell> {
+    let order = (unique / 4).checked_ilog(4);
+    let order = order.ok_or_else(|| invalid!("a UNIQ is {unique}; give numbers from 4 up"))?;
+    Cell::new(order as u8, unique - (4 << (2 * order)))
 }

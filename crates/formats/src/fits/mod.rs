@@ -7,11 +7,13 @@ mod header;
 mod masks;
 mod moc;
 mod plus;
+mod probability;
 mod read;
 mod tables;
 mod write;
 
 pub use moc::read_moc;
+pub use probability::read_area;
 pub(crate) use read::Part;
 pub(crate) use write::write;
 

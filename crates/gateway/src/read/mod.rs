@@ -11,6 +11,7 @@ mod grouping;
 mod outer;
 mod piece_copies;
 pub(crate) mod query;
+pub(crate) mod region_sets;
 pub(crate) mod routing;
 mod saved_sides;
 mod saving;
@@ -44,6 +45,7 @@ pub(crate) struct Reader {
     sorter: Arc<Sorter>,
     stager: Stager,
     statement_threads: ThreadsByUser,
+    region_sets: region_sets::RegionSets,
 }
 
 /// An answer that is planned. Whoever has it decides whether its rows are read or saved.
@@ -82,7 +84,8 @@ impl Reader {
         sorter: Arc<Sorter>,
         stager: Stager,
     ) -> Self {
-        Self { view, desk, sorter, stager, statement_threads: ThreadsByUser::default() }
+        let (statement_threads, region_sets) = Default::default();
+        Self { view, desk, sorter, stager, statement_threads, region_sets }
     }
 
     /// What the answer to `run` would be like, without its rows.

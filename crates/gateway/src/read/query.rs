@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::Answer;
 use super::Reader;
 use super::dispatch::Job;
+use super::region_sets::look_up;
 use super::saved_sides::take_as_uploads;
 use super::size::are_small;
 use crate::sharing::{Place, Ticket};
@@ -109,11 +110,51 @@ impl Reader {
         }
         let (task, _) = self.bind(query, &headings, (&state, version), run.want, &ticket).await?;
         let task = Arc::new(task);
-        if place.is_for_small && !are_small([task.clone()], &state, version) {
+        let on_nodes = task.left_search().unwrap_or(&task).clone();
+        if place.is_for_small && !are_small([on_nodes], &state, version) {
             place = self.desk.readmit(&ticket, place).await?;
         }
         let reading = Reading { state: &state, version, want: run.want, missing: &run.missing };
-        Ok((self.run_task(task, uploads, reading, ticket, stopwatch).await?, place))
+        let answer = match task.left_search().cloned() {
+            Some(search) => {
+                Box::pin(self.run_within([task, search], uploads, reading, ticket, stopwatch)).await
+            }
+            None => self.run_task(task, uploads, reading, ticket, stopwatch).await,
+        };
+        Ok((answer?, place))
+    }
+
+    /// The answer to a match with regions, given its `search` for the left rows.
+    async fn run_within(
+        self: &Arc<Self>,
+        [task, mut search]: [Arc<Task>; 2],
+        uploads: Vec<Rows>,
+        reading: Reading<'_>,
+        ticket: Arc<Ticket>,
+        stopwatch: Stopwatch,
+    ) -> Result<Answer> {
+        let set = self.regions_for(&task, (reading.state, reading.version))?.await?;
+        let held = ticket.hold_rows(set.bytes()).ok_or_else(|| {
+            Error::overloaded("the regions do not fit in your share of the gateway; try again")
+        })?;
+        let lane = self.view.workers.lane(false).on_behalf_of(&ticket.asker());
+        // Of a whole catalog, only the rows that are near some region need leave their nodes.
+        if let Query { left: Source::Catalog(_), batch: None, region: None, .. } =
+            &task.binding().query
+        {
+            let (set, whole) = (set.clone(), search);
+            let narrow =
+                move || set.surroundings().map_or(Ok(whole.clone()), |it| whole.narrowed_to(it));
+            search = lane.compute(narrow).await?;
+        }
+        let is_survey = reading.want == Want::Survey;
+        let left = self.run_task(search, uploads, reading, ticket, stopwatch).await?;
+        let schema = task.schema().clone();
+        let replies = move |_| match is_survey {
+            true => left.replies(),
+            false => look_up(task, set, left.replies(), lane),
+        };
+        Ok(Answer::new(schema, replies).holding(held))
     }
 
     /// The answer to a query that is bound already, whether it came alone or in a statement.
@@ -249,6 +290,7 @@ impl Reader {
             Ok::<_, skyweave_error::Error>((layouts(query, &intakes, state, version)?, intakes))
         };
         if query.at_epoch.is_none()
+            && query.within.is_none()
             && uploads.iter().any(|heading| heading.names.motion.is_of_time())
             && let [left, right] = &describe(&query)?.0[..]
         {

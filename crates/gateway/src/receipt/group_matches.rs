@@ -12,10 +12,11 @@ use std::time::Duration;
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
 use arrow::datatypes::UInt64Type;
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Commit, Match, Numbering, State, Version, companion_name};
-use skyweave_query::{PIECE_BYTES, Task};
+use skyweave_query::{Lookup, PIECE_BYTES, Task};
 use skyweave_store::batch_bytes;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -290,6 +291,12 @@ impl Receipts {
             let search =
                 self.search_for((&group.catalog, &wanted), versions, (state, newest)).await;
             let Ok(mut search) = search else { continue };
+            if wanted.within.is_some() {
+                let (task, at) = (search.task.clone(), (state, newest));
+                let answers = self.look_up_group(&mut left, search, at).await.ok().flatten();
+                whole.extend(answers.map(|answers| (number, (task, answers))));
+                continue;
+            }
             if let Some(answers) = earlier.take(&wanted, &mut search, (state, &group.numbering))? {
                 // A reference catalog has usually gained nothing since the head start.
                 let changed = state.catalogs.at(&wanted.catalog, newest)?.last_changed();
@@ -305,6 +312,23 @@ impl Receipts {
         tables.retain(|number, (_, all)| found.remove(number).map(|new| all.extend(new)).is_some());
         tables.append(&mut whole);
         Ok((tables, room))
+    }
+
+    /// The answers of a `search` of regions, from the rows that the gateway has in hand. There are none if
+    /// they need a filter, if they are many, or if the whole group would have to wait for the set to be read.
+    async fn look_up_group(
+        &self,
+        left: &mut Left,
+        Search { task, versions, .. }: Search,
+        (state, at): (&State, Version),
+    ) -> Result<Found> {
+        let query = &task.binding().query;
+        let set = self.reader.regions_for(&task, (state, at))?.now_or_never();
+        let Some(set) = set.filter(|_| query.conditions.is_empty()) else { return Ok(None) };
+        let rows = left.choose(&task, versions, &state.tiling)?.rows.clone();
+        let mut lookup = Lookup::new(task, set?, rows);
+        let answer = move || Ok(Some(lookup.step()?.batches).filter(|_| lookup.is_done()));
+        self.view.workers.lane(true).compute(answer).await
     }
 
     /// The search for the table that is `wanted` by batches of `catalog` with these `versions`, as `state` had the catalogs `at` some version.

@@ -46,7 +46,8 @@ impl Receipts {
         let (state, mut asked) = (self.view.roster.ledger.known(), Asked(Vec::new()));
         let first = Version(state.version().0 + 1);
         for (version, commit) in (first.0..).zip(batches) {
-            commit.matches.iter().for_each(|wanted| asked.add(wanted, Version(version), ()));
+            let searched = commit.matches.iter().filter(|wanted| wanted.within.is_none());
+            searched.for_each(|wanted| asked.add(wanted, Version(version), ()));
         }
         asked.keep_commonest();
         if asked.0.is_empty() {

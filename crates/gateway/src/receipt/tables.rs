@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::future::{FutureExt, join_all, ready};
+use futures::future::{FutureExt, TryFutureExt, join_all, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::Result;
 use skyweave_ledger::{Batch, Catalog, State};
@@ -19,7 +19,9 @@ use skyweave_sky::{Cell, Extremes};
 use super::Receipts;
 use super::group_matches::{Searches, SharedPairs, table_of};
 use super::left::Left;
+use crate::read::Replies;
 use crate::read::dispatch::Job;
+use crate::read::region_sets::look_up;
 use crate::sharing::{Room, Ticket};
 use crate::view::leases::Lease;
 
@@ -92,18 +94,34 @@ impl Finding {
 
     fn alone(&self, number: usize) -> BoxStream<'static, Result<Sequel>> {
         let replies =
-            self.job(number).map(|(job, cells)| self.receipts.reader.carry_out(job, cells));
-        let replies = stream::iter([replies]).try_flatten().try_filter(|of| ready(of.rows > 0));
+            stream::iter([self.replies(number)]).try_flatten().try_filter(|of| ready(of.rows > 0));
         let mut has_failed = false;
         let until_failed =
             replies.take_while(move |of| ready(!std::mem::replace(&mut has_failed, of.is_err())));
         until_failed.map(move |reply| Sequel::of_reply(number, reply)).boxed()
     }
 
+    fn replies(&self, number: usize) -> Result<Replies> {
+        let (reader, task) = (self.receipts.reader.clone(), self.tables.tasks[number].clone()?);
+        let (job, cells) = self.job(number)?;
+        if task.left_search().is_none() {
+            return Ok(reader.carry_out(job, cells));
+        }
+        let set = reader.regions_for(&task, (&self.state, self.tables.batch.version))?;
+        let replies = set.map_ok(move |set| {
+            let lane = reader.lane_of(&job);
+            look_up(task, set, reader.dispatch(job, cells), lane)
+        });
+        Ok(replies.try_flatten_stream().boxed())
+    }
+
     /// The tables of which nothing is settled, if they are many or any of them needs log segments.
     async fn as_a_group(&self) -> Result<Found> {
         let Self { receipts, state, tables: Tables { catalog, batch, tasks }, .. } = self;
-        let is_open = |&number: &usize| self.settled.get(number).is_none_or(Vec::is_empty);
+        let is_open = |&number: &usize| {
+            self.settled.get(number).is_none_or(Vec::is_empty)
+                && batch.matches[number].within.is_none()
+        };
         let is_small = (1..=MOST_ROWS_OF_A_GROUP).contains(&batch.fingerprint.rows);
         let open = Vec::from_iter((0..tasks.len()).filter(|of| is_small && is_open(of)));
         let has_logs_near = |&number: &usize| {
@@ -143,7 +161,7 @@ impl Finding {
         Ok((receipts.view.workers.lane(true).compute(tables).await?, room))
     }
 
-    /// The job for one table, and the cells that are not settled.
+    /// The job for one table, and the cells that are not settled. A match with regions only searches.
     fn job(&self, number: usize) -> Result<(Job, Vec<Cell>)> {
         let Self { state, tables: Tables { catalog, batch, tasks }, .. } = self;
         let [own, right] = [catalog, &batch.matches[number].catalog]
@@ -155,6 +173,10 @@ impl Finding {
         let mut plan = Plan { task: tasks[number].clone()?, tiling: state.tiling.clone(), sources };
         if let Some(radii) = self.radii[number].clone()? {
             plan.sources[1].shapes.extremes = Some(radii);
+        }
+        if let Some(search) = plan.task.left_search().cloned() {
+            plan.task = search;
+            plan.sources.truncate(1);
         }
         let settled = self.settled.get(number).map_or(&[][..], Vec::as_slice);
         // Another attempt may have committed the batch, and cut it less finely.

@@ -216,8 +216,8 @@ fn matched_on_nodes<'a>(
     let right = |(wanted @ Match { catalog: name, radius, find, .. }, task): (&Match, _)| {
         let right = state.catalogs.at(name, state.version())?;
         right.check_has_positions()?;
-        if wanted.own_radii.is_some() {
-            // A galaxy may reach the visit from far beyond any margin.
+        if wanted.own_radii.is_some() || wanted.within.is_some() {
+            // A galaxy or a region may reach the visit from far beyond any margin.
             return Ok(None);
         }
         // An order would repeat the merges of its objects for each segment.

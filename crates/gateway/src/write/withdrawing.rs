@@ -53,12 +53,16 @@ fn too_many() -> Error {
 /// The ids of an upsert or a seed that has these `sorted` rows.
 pub(super) async fn ids_of(sorted: &Sorted) -> Result<IdList> {
     let (runs, column) = (sorted.runs.clone(), sorted.layout.id);
+    // A large region has several rows.
+    let may_repeat = sorted.layout.is_set_of_regions();
     let list = move || {
         let columns = runs.iter().map(|run| run.column(column)).collect::<Result<Vec<_>>>()?;
         let ids = IdList::of(&columns)?;
         if ids.bytes() > MOST_BYTES_OF_IDS {
             return Err(too_many());
-        } else if ids.column()?.len() == columns.iter().map(|it| it.len()).sum::<usize>() {
+        } else if may_repeat
+            || ids.column()?.len() == columns.iter().map(|it| it.len()).sum::<usize>()
+        {
             return Ok(ids);
         }
         let (texts, mut seen) = (columns.iter().map(as_text), HashSet::new());

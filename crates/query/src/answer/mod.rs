@@ -125,6 +125,9 @@ impl Task {
 
     /// Answers as much of `units` as fits in one piece, which shares no memory with the segments.
     pub fn answer(&self, units: &[Unit], segments: &dyn Segments) -> Result<Piece> {
+        if self.binding().query.within.is_some() {
+            return Err(Error::internal("a match with regions has no units"));
+        }
         let mut whole = Piece::default();
         let (mut bytes, effort, piece_bytes) = (0, Effort::default(), self.piece_bytes(units));
         for alike in units.chunk_by(Unit::searches_like) {

@@ -59,6 +59,14 @@ impl Moc {
         united(parts.map(find).collect())
     }
 
+    /// One piece at least, each with no more than so many `ranges`.
+    pub(super) fn in_pieces(&self, ranges: usize) -> Vec<Self> {
+        if self.0.len() <= ranges {
+            return vec![self.clone()];
+        }
+        self.0.chunks(ranges).map(|piece| Self(piece.into())).collect()
+    }
+
     pub(super) fn overlap(&self, keys: Range<Key>) -> Overlap {
         match self.0.get(self.0.partition_point(|range| range.end <= keys.start)) {
             None => Overlap::None,

@@ -121,6 +121,24 @@ impl Region {
         }
     }
 
+    /// The same places, in regions that do not overlap. A coverage map has up to so many `ranges` in each.
+    pub(crate) fn in_pieces(&self, ranges: usize) -> Vec<Self> {
+        match &self.0 {
+            Shape::Moc(moc) => {
+                moc.in_pieces(ranges).into_iter().map(Shape::Moc).map(Self).collect()
+            }
+            _ => vec![self.clone()],
+        }
+    }
+
+    /// About how much memory it has allocated.
+    pub(crate) fn bytes(&self) -> usize {
+        match &self.0 {
+            Shape::Polygon(polygon) => polygon.edges() * size_of::<(Position, [f64; 3])>(),
+            _ => self.bytes_in(std::iter::once(crate::EVERY_KEY)),
+        }
+    }
+
     /// What was too slow to check while a region was deserialized: that a polygon does not cross
     /// itself. This takes a tenth of a second for the largest.
     pub fn check(&self) -> Result<()> {
