@@ -333,6 +333,22 @@ def test_a_detection_that_has_gone_cannot_found_a_second_object_with_its_id(
         sky.ingest(name, stars(2), associate=rule)
 
 
+def test_no_two_objects_have_one_id_however_far_apart_they_are(sky, name):
+    objects, rule = f"{name}@objects", Associate(1, new_id="id")
+    sky.ingest(objects, {**stars(200, 210), "id": [1, 9]})
+    assert given(sky.ingest(name, {**stars(10, 20), "id": [5, 50]}, associate=rule)) == [5, 50]
+    for taken in 1, 9, 5, 50:
+        with pytest.raises(Conflict, match=f"the id {taken}, which another object has"):
+            sky.ingest(name, {**stars(100, 110), "id": [7, taken]}, associate=rule)
+    assert column(sky, objects, "object_id") == [1, 5, 9, 50]
+
+    # An id is free again once its object has gone.
+    sky.withdraw(objects, ids=[1])
+    sky.merge_objects(name, {5: 50})
+    assert given(sky.ingest(name, {**stars(100, 110), "id": [1, 5]}, associate=rule)) == [1, 5]
+    assert column(sky, objects, "object_id") == [1, 5, 9, 50]
+
+
 def test_new_ids_are_above_those_of_a_history_that_is_still_loading(sky, name):
     sky.ingest(name, stars(1, object_id=[1]), id="id")
     sky.ingest(name, stars(2, object_id=[50]), key="more", part=(0, 2))

@@ -8,7 +8,6 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
-- [A new id repeats a distant seed](new_id_repeats_a_distant_seed.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
@@ -679,6 +678,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [The move from etcd trusted damage that two members shared, and deleted the sound copies](move_trusts_damage_that_two_members_share.md)
 - [A column of names accounted for VizieR's frame](name_accounts_for_a_frame.md)
 - [The root of a negative variance paired a row with its neighbours only](negative_variance_loses_far_pairs.md)
+- [A new id repeats a distant seed](new_id_repeats_a_distant_seed.md)
 - [A cluster that had shrunk to fewer racks passed for healthy](new_racks_pass_the_five_rack_check.md)
 - [A node whose disk failed its syncs exited when it was started](node_whose_syncs_fail_exits_at_its_start.md)
 - [Numbers that came after a file of nothing but `NA` sorted by their letters](numbers_after_a_night_of_na_sort_by_letters.md)

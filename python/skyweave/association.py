@@ -22,8 +22,9 @@ class Associate:
         radius: How far a detection may be from its object, as arcseconds or an astropy angle.
         position: With `"mean"`, an object moves to the mean of its detections. With `"first"`,
             it stays where it was founded.
-        new_id: The column of 64-bit integers from which a new object takes its id. The survey
-            keeps these unique. By default the store gives ids, above all that have been used.
+        new_id: The column of 64-bit integers from which a new object takes its id. An id that
+            another object has is a `Conflict`. By default the store gives ids, above all that have
+            been used.
         found_where: A condition in SQL. Only a detection that meets it may found an object. The
             others still compete for existing objects, and have a null `object_id` if they get none.
         time: A column of numbers. An object's `first_time` and `last_time` are the least and the

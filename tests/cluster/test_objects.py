@@ -1,8 +1,10 @@
 """Objects equal a replay even when servers are killed while senders race."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import pyarrow as pa
+import pytest
 
 import skyweave
 from tests.cluster.conftest import racks
@@ -83,3 +85,42 @@ def test_seeds_merges_withdrawals_and_upserts_equal_a_replay_while_servers_die(c
         outcomes = [*first, *senders.map(make, range(2, len(calls)))]
     cluster.start(victims)
     check_night(sky, "night", calls, outcomes, rule)
+
+
+def test_a_gateway_that_lags_gives_no_id_to_a_second_object(cluster):
+    rule, token = skyweave.Associate(1, new_id="id"), cluster.description["token"]
+
+    def star(id_, ra):
+        return {"id": [id_], "ra": [float(ra)], "dec": [0.0]}
+
+    def found(sky, id_, ra):
+        sky.ingest("night", star(id_, ra), key=f"{id_} at {ra}", associate=rule)
+
+    def found_and_retract(sky, id_, ra):
+        found(sky, id_, ra)
+        sky.retract("night", f"{id_} at {ra}")
+
+    def seed(sky, id_, ra):
+        sky.ingest("night@objects", star(id_, ra))
+
+    def race(sky, id_, ra):
+        with suppress(skyweave.Conflict):
+            (found if ra % 3 else seed)(sky, id_, ra)
+
+    with ExitStack() as stack:
+        urls = [f"grpc://{each['address']}" for each in cluster.processes(role="gateway")]
+        skies = [stack.enter_context(skyweave.connect(url, token)) for url in urls]
+        ahead, behind = skies[:2]
+        found(ahead, 0, 0)
+        for id_, take in enumerate([found_and_retract, found, seed] * 4, 1):
+            # A commit brings a gateway up to date. An idle one then hears nothing for half a second.
+            found(behind, -id_, 0)
+            take(ahead, id_, id_)
+            with pytest.raises(skyweave.Conflict, match="another object"):
+                found(behind, id_, 180 + id_)
+        with ThreadPoolExecutor(len(skies)) as senders:
+            for id_ in range(13, 20):
+                places = [id_ + 20 * at for at in range(len(skies))]
+                list(senders.map(race, skies, [id_] * len(skies), places))
+        ids = ahead.search("night@objects").to_arrow()["object_id"].to_pylist()
+        assert sorted(ids) == list(range(20))

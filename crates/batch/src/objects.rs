@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt64Array};
 use arrow::datatypes::{DataType, Float64Type, UInt64Type};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Ids, Layout, OBJECT_ID, ObjectChanges, ObjectRules};
+use skyweave_ledger::{IdList, Ids, Layout, OBJECT_ID, ObjectChanges, ObjectRules};
 use skyweave_sky::{Cell, Key, Position, Radius};
 use skyweave_store::nameless;
 
@@ -68,8 +68,8 @@ pub struct Settlement {
     pub states: RecordBatch,
     /// The log segment of the tombstones of the states that those take the place of.
     pub tombstones: RecordBatch,
-    /// The ids that the survey has given the new objects, if it names them.
-    pub named: Vec<i64>,
+    /// The ids that the survey has given each batch's new objects, if it names them. No two are the same.
+    pub named: Vec<IdList>,
     /// How many objects each batch founded.
     pub founded_counts: Vec<u32>,
     /// What else each batch did, if the objects are tallied.
@@ -104,6 +104,8 @@ struct Settler<'a> {
     /// Earlier states, each with the place and the batch of its tombstone.
     superseded: Vec<State>,
     founded: i64,
+    /// The survey's ids that new objects have taken.
+    named: HashSet<i64>,
     objects: Vec<Option<i64>>,
 }
 
@@ -123,14 +125,18 @@ pub fn settle(
     let mut by_age = Vec::from_iter(0..log.num_rows());
     by_age.sort_unstable_by_key(|&row| (batches[row], settler.places[row]));
     let (mut founded_counts, mut changes, mut seen) = (Vec::new(), Vec::new(), 0);
+    let mut named = Vec::new();
     for batch in by_age.chunk_by(|&a, &b| batches[a] == batches[b]) {
         settler.show_states_from(seen);
         seen = settler.states.len();
         let (founded, changed) = settler.settle_batch(batch)?;
         founded_counts.push(founded);
         changes.extend(stored.is_tallied.then_some(changed));
+        if settler.new_ids.is_some() {
+            let new = settler.states[seen..][..founded as usize].iter();
+            named.push(IdList::of_integers(new.map(|state| state.object.id).collect())?);
+        }
     }
-    let named = settler.named_objects()?;
     let Settler { states, superseded, objects, floor, .. } = settler;
     let (objects, states) = (Arc::new(Int64Array::from(objects)), log_of_states(&states, stored)?);
     let none = StoredObjects::none(&Layout::of_objects(Radius::ZERO, false), false);
@@ -183,6 +189,7 @@ impl<'a> Settler<'a> {
             by_key: BTreeSet::new(),
             superseded: Vec::new(),
             founded: 0,
+            named: HashSet::new(),
             objects: vec![None; log.num_rows()],
             detections,
         })
@@ -290,7 +297,10 @@ impl<'a> Settler<'a> {
     fn next_id(&mut self, row: usize) -> Result<i64> {
         self.founded += 1;
         match (&self.new_ids, &self.detections.rules.new_id) {
-            (Some(ids), _) if ids.is_valid(row) => Ok(ids.value(row)),
+            (Some(ids), Some(name)) if ids.is_valid(row) => {
+                let id = ids.value(row);
+                if self.named.insert(id) { Ok(id) } else { Err(new_id_in_use(name, id)) }
+            }
             (Some(_), Some(name)) => Err(invalid!(
                 "column '{name}' is null in a row that founds an object; give every row an id for one"
             )),
@@ -300,19 +310,6 @@ impl<'a> Settler<'a> {
                     self.floor
                 )
             }),
-        }
-    }
-
-    /// The survey's ids for the new objects. It keeps those unique, but where it plainly has not, two stars must not become one.
-    fn named_objects(&self) -> Result<Vec<i64>> {
-        let Some(name) = &self.detections.rules.new_id else { return Ok(Vec::new()) };
-        let all = self.states.iter().map(|state| &state.object);
-        let new = all.filter(|object| object.stored_row.is_none() && object.detections == 1);
-        let named = Vec::from_iter(new.map(|object| object.id));
-        let mut ids = HashSet::<i64>::from_iter(self.stored.iter().map(|(_, object)| object.id));
-        match named.iter().find(|&&id| !ids.insert(id)) {
-            None => Ok(named),
-            Some(&id) => Err(new_id_in_use(name, id)),
         }
     }
 }

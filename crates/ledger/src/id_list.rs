@@ -50,6 +50,11 @@ impl IdList {
         Ok(Self(postcard::to_extend(&unpacked, Vec::new()).map_err(Error::internal)?.into()))
     }
 
+    /// The distinct values among some `ids`.
+    pub fn of_integers(ids: Vec<i64>) -> Result<Self> {
+        Self::of(&[Arc::new(Int64Array::from(ids))])
+    }
+
     /// The ids as a column. If there are none, its type is `Int64`.
     pub fn column(&self) -> Result<ArrayRef> {
         if self.is_empty() {

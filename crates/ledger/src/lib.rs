@@ -76,6 +76,7 @@ mod tombstones;
 mod tonight;
 mod turns;
 mod unfiled;
+mod used_ids;
 mod verdicts;
 mod version;
 pub mod whole_bytes;

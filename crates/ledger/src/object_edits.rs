@@ -31,7 +31,8 @@ pub struct ObjectEdit {
 impl State {
     /// Whether one of the ids that `edit` found to be free may be in use by now in the companion `name`.
     pub fn may_have_taken_ids(&self, name: &str, edit: &ObjectEdit) -> bool {
-        self.catalogs.get(name).is_some_and(|of| of.may_have_new_ids(edit.absent, edit.looked_at))
+        let used = self.catalogs.get(name).map(|companion| &companion.objects.used_ids);
+        used.is_some_and(|used| used.may_have_any(edit.absent, edit.looked_at))
     }
 
     /// Succeeds if a batch of the companion `name` with this `key` would still find what its `edit` says.
@@ -78,7 +79,8 @@ impl State {
         let [companion, detections] =
             [name, governing_name(name)].map(|name| Some(self.catalogs.get(name)?.id()));
         let Some(companion) = companion else { return };
-        self.catalogs.by_creation[&companion].note_new_ids(edit.absent, version);
+        let used = &mut self.catalogs.by_creation[&companion].objects.used_ids;
+        used.note(edit.absent, Default::default(), version);
         if let Some(detections) = detections.filter(|_| !edit.merges.is_empty()) {
             self.catalogs.by_creation[&detections].add_merges(&edit.merges, version);
         }

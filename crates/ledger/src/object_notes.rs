@@ -5,12 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Result, invalid};
 
+use crate::used_ids::UsedIds;
 use crate::{
     Catalog, Catalogs, Ids, Merge, OBJECT_ID, ObjectRules, Version, governing_name, is_companion,
 };
-
-/// With more, neighbours are joined. That can only make a seed look for its ids again.
-const MOST_RANGES_OF_NEW_IDS: usize = 32;
 
 /// What a catalog or a companion remembers about objects. It is empty if they have none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,8 +28,7 @@ pub(crate) struct ObjectNotes {
     /// The last id that the store has given, less the leap of the latest restore. Earlier releases
     /// did not note it, for they had given one to each of the companion's rows.
     last_number: Option<i64>,
-    /// The ids that have come into use lately, as ranges, each with the last version that added to it.
-    new_ids: Arc<[(Version, Ids)]>,
+    pub(crate) used_ids: UsedIds,
 }
 
 impl Catalog {
@@ -45,39 +42,13 @@ impl Catalog {
         if self.is_tallied() { self.objects.rules.clone() } else { Some(Arc::default()) }
     }
 
-    /// False only if none of these `ids` has come into use in this companion after `version`.
-    pub fn may_have_new_ids(&self, ids: Ids, version: Version) -> bool {
-        let mut later = self.objects.new_ids.iter().filter(|(at, _)| *at > version);
-        later.any(|(_, new)| !new.shared_with(ids).is_empty())
-    }
-
-    /// Whether one of these `ids` may name one of this companion's objects after a row that `catalog` has lost.
-    pub fn may_outlive_rows(&self, ids: Ids, catalog: &Catalog) -> bool {
-        let ranges = &self.objects.new_ids;
-        let began = [Version(0)].into_iter().chain(ranges.iter().map(|(at, _)| *at));
-        let mut shared =
-            began.zip(ranges.iter()).filter(|(_, (_, new))| !new.shared_with(ids).is_empty());
-        shared.any(|(began, _)| catalog.has_lost_rows(began, Version(u64::MAX)))
+    /// Those of the `sorted` ids that one of this companion's objects may have been given after `version`.
+    pub fn ids_used_after(&self, sorted: &[i64], version: Version) -> Vec<i64> {
+        self.objects.used_ids.among(sorted, version)
     }
 
     fn last_number(&self) -> i64 {
         self.objects.last_number.unwrap_or(self.totals().rows as i64)
-    }
-
-    /// Notes that these `ids` have come into use `at` this version.
-    pub(crate) fn note_new_ids(&mut self, ids: Ids, at: Version) {
-        if ids.is_empty() {
-            return;
-        }
-        let mut all = self.objects.new_ids.to_vec();
-        if all.len() >= MOST_RANGES_OF_NEW_IDS {
-            let join = |two: &[(Version, Ids)]| {
-                two.iter().copied().reduce(|(_, older), (at, newer)| (at, older.spanning(newer)))
-            };
-            all = all.chunks(2).filter_map(join).collect();
-        }
-        all.push((at, ids));
-        self.objects.new_ids = all.into();
     }
 
     /// Notes the objects that a batch brings, before it is added. It has so many `rows` with these

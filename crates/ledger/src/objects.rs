@@ -2,7 +2,8 @@
 //!
 //! A catalog's objects are the rows of a *companion* catalog. A gateway matches a group of batches
 //! with the companion and works out their objects before the commit. That work stands unless an
-//! object nearby has been founded, moved, counted or [edited](crate::ObjectEdit) since.
+//! object nearby has been founded, moved, counted or [edited](crate::ObjectEdit) since, or one of the
+//! ids that the survey has given its new objects may have come into use since.
 
 use std::sync::Arc;
 
@@ -17,8 +18,8 @@ use crate::catalog::{MOST_CELLS_OF_A_FOOTPRINT, coarsened};
 use crate::table_weight::LEAST_TABLE_BYTES;
 use crate::verdicts::{Judging, Progress};
 use crate::{
-    Batch, Catalog, Catalogs, Commit, Fingerprint, Hidden, Ids, Layout, ObjectRules, Outcome,
-    OwnerId, Publish, Segment, Shape, Spots, Staged, State, Time, Verdict, Version,
+    Batch, Catalog, Catalogs, Commit, Fingerprint, Hidden, IdList, Ids, Layout, ObjectRules,
+    Outcome, OwnerId, Publish, Segment, Shape, Spots, Staged, State, Time, Verdict, Version,
 };
 
 /// The column that has each row's object.
@@ -73,12 +74,15 @@ pub struct NewObjects {
     /// A log segment of the tombstones of the states that are superseded, if any are.
     #[serde(default)]
     pub tombstones: Option<Segment>,
+    /// The ids that the survey has given each batch's new objects, if it names them. None was in use at the match.
+    #[serde(default)]
+    pub named: Vec<IdList>,
 }
 
 impl NewObjects {
     /// Those of a batch that has no rows. It only begins the companion, and settles its `rules`.
     pub fn none(rules: Option<Arc<ObjectRules>>, version: Version) -> Self {
-        let (column, founded, founded_counts, turn, changes, floor, tombstones) =
+        let (column, founded, founded_counts, turn, changes, floor, tombstones, named) =
             Default::default();
         let [founded_at, spots] = [(); 2].map(|()| Spots::of(&[], Radius::ZERO));
         Self {
@@ -93,7 +97,20 @@ impl NewObjects {
             changes,
             floor,
             tombstones,
+            named,
         }
+    }
+
+    /// All the ids that are `named`, in order.
+    pub fn named_ids(&self) -> Result<Vec<i64>> {
+        let mut ids = Vec::new();
+        for list in &self.named {
+            let column = list.column()?;
+            let own = column.as_primitive_opt::<Int64Type>();
+            ids.extend(own.ok_or_else(|| Error::internal("objects are not integers"))?.values());
+        }
+        ids.sort_unstable();
+        Ok(ids)
     }
 
     /// Whether any batch but the first changes an object.
@@ -335,6 +352,13 @@ impl State {
         })
     }
 
+    /// Whether an id that `new` gives an object of the catalog `name` may have come into use since its match.
+    pub fn may_have_taken_names(&self, name: &str, new: &NewObjects) -> Result<bool> {
+        let ids = new.named_ids()?;
+        let objects = (!ids.is_empty()).then(|| self.catalogs.companion(name, self.version()));
+        Ok(objects.flatten().is_some_and(|of| !of.ids_used_after(&ids, new.matched_at).is_empty()))
+    }
+
     /// Succeeds if the batches of the catalog `name` would be settled now just as they were for `new`.
     fn check_match_holds(&self, name: &str, new: &NewObjects) -> Result<()> {
         let since = new.matched_at;
@@ -347,7 +371,8 @@ impl State {
             has_other_columns || self.may_have_changed_near(objects, &new.spots, since)
         });
         let is_same = self.catalogs.check_not_dropped(name, since);
-        if is_disturbed || is_same.and(self.catalogs.check_remembers(since)).is_err() {
+        let is_forgotten = is_same.and(self.catalogs.check_remembers(since)).is_err();
+        if is_disturbed || is_forgotten || self.may_have_taken_names(name, new)? {
             return Err(objects_changed());
         }
         Ok(())
@@ -396,6 +421,9 @@ impl State {
             let (version, rows) = (self.version(), founded + changes.superseded);
             let time = self.catalogs.timeline.began().map(|_| self.catalogs.timeline.latest());
             let objects = self.catalogs.companion_for(name, new.rules.as_ref())?;
+            if let Some(list) = new.named.get(number) {
+                objects.objects.used_ids.note(changes.new_ids, list.clone(), version);
+            }
             let before = last_id;
             last_id += numbered(founded);
             if rows > 0 || objects.created == version {
@@ -426,9 +454,8 @@ impl State {
             if let Some(tombstones) = &new.tombstones {
                 self.add_tombstone_log(&companion_name(name), tombstones, &of_tombstones);
             }
-            let named = new.changes.iter().map(|changes| changes.new_ids);
-            let new_ids = named.fold(given_between(earlier, last_id), Ids::spanning);
-            self.catalogs.by_creation[&companion].note_new_ids(new_ids, version);
+            let used = &mut self.catalogs.by_creation[&companion].objects.used_ids;
+            used.note(given_between(earlier, last_id), IdList::default(), version);
             self.foundings.note_change(companion, version, new.founded_at.clone());
         }
         if let Some(log) = log {

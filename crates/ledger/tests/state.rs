@@ -17,10 +17,10 @@ use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::{Error, Result, Stale};
 use skyweave_ledger::{
     Amendment, Beat, Change, ChangeRequest, Checkpoint, Decision, Doubt, EmbeddedLog, Entry,
-    Fingerprint, Fit, Footprint, Holder, Holders, Layout, Ledger, Log, Look, Match, Member, Move,
-    NewObjects, News, NodeId, OwnerId, Part, Position, Publish, Replacement, Seen, Segment, Spots,
-    State, Status, Swap, Target, Verdict, Version, Versions, columns_changed, group_is_divided,
-    objects_changed, rows_came_meanwhile,
+    Fingerprint, Fit, Footprint, Holder, Holders, IdList, Ids, Layout, Ledger, Log, Look, Match,
+    Member, Move, NewObjects, News, NodeId, ObjectChanges, ObjectRules, OwnerId, Part, Position,
+    Publish, Replacement, Seen, Segment, Spots, State, Status, Swap, Target, Verdict, Version,
+    Versions, columns_changed, group_is_divided, objects_changed, rows_came_meanwhile,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
@@ -742,6 +742,31 @@ fn an_association_is_void_only_if_an_object_was_founded_nearby_since_its_match()
     assert_eq!(cluster.apply(near), Err(objects_changed()));
     assert_eq!(cluster.apply(far), Ok(Version(2)));
     assert_eq!(cluster.apply(association(&cluster, &["b"], beside)), Ok(Version(3)));
+}
+
+#[test]
+fn an_association_is_void_if_one_of_its_new_ids_was_taken_anywhere_since_its_match() {
+    let mut cluster = Cluster::new();
+    let naming = |cluster: &Cluster, (key, face, ids): (&str, u64, [i64; 2])| {
+        let at = Cell::new(0, face).unwrap().keys().start;
+        let Entry::Publish(mut entry) = association(cluster, &[key], at) else { unreachable!() };
+        let (new, list) =
+            (entry.objects.as_mut().unwrap(), IdList::of_integers(ids.into()).unwrap());
+        let rules = ObjectRules { new_id: Some("id".into()), ..ObjectRules::default() };
+        let changes =
+            ObjectChanges { superseded: 0, ids: Ids::NONE, new_ids: list.range().unwrap() };
+        (new.rules, new.changes, new.named) = (Some(rules.into()), vec![changes], vec![list]);
+        new.founded_counts = vec![2];
+        Entry::Publish(entry)
+    };
+    cluster.apply(naming(&cluster, ("a", 0, [1, 2]))).unwrap();
+    let [first, same, between] = [("b", 4, [10, 20]), ("c", 6, [5, 20]), ("d", 9, [11, 21])]
+        .map(|batch| naming(&cluster, batch));
+    cluster.apply(first).unwrap();
+    assert_eq!(cluster.apply(same), Err(objects_changed()));
+    cluster.apply(between).unwrap();
+    let objects = cluster.0.catalogs.get("stars@objects").unwrap();
+    assert_eq!(objects.ids_used_after(&[1, 5, 11, 20], Version(0)), [1, 11, 20]);
 }
 
 #[test]

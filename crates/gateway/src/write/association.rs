@@ -2,20 +2,20 @@
 //!
 //! Such batches form [groups](super::group) of their own, whatever their size, because only a log
 //! segment can leave the ids of new objects to its entry. A group is matched with the stored
-//! objects, settled, stored and proposed. If an object nearby has changed
-//! meanwhile, the ledger refuses it, and it is settled again with the objects as they are now. Groups that keep
-//! meeting take [turns](super::turns).
+//! objects, settled, stored and proposed. If an object nearby has changed meanwhile, or one of its
+//! new ids has been taken, the ledger refuses it, and it is settled again with the objects as they
+//! are now. Groups that keep meeting take [turns](super::turns).
 
 use std::sync::Arc;
 
-use arrow::array::{Int64Array, RecordBatch};
+use arrow::array::RecordBatch;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_batch::{Detections, Run, Settlement, StoredObjects, new_id_in_use, settle};
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_ledger::{
-    Association, Fingerprint, Footprint, IdList, Ids, Layout, NewObjects, OBJECT_ID, Publish,
-    Spots, State, Target, Turn,
+    Association, Fingerprint, Footprint, IdList, Layout, NewObjects, OBJECT_ID, Publish, Spots,
+    State, Target, Version,
 };
 use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Stopwatch};
 use skyweave_runtime::workers::start;
@@ -69,8 +69,8 @@ struct Searching {
     rows: RecordBatch,
     /// Which of their columns is to have the objects.
     column: usize,
-    /// Whether any of its batches is an upsert, or replaces another.
-    has_old_ids: bool,
+    /// Where they are.
+    spots: Spots,
     known: Candidates,
     first_search: Option<BoxFuture<'static, Result<Candidates>>>,
     head_start: Option<HeadStart>,
@@ -152,14 +152,14 @@ impl Writer {
             if members.is_empty() {
                 return Ok(None);
             } else if members.len() < count {
-                let (rows, spots) = (self.rows_of(members).await?, &contender.turn.spots);
-                group = self.begin_searches(terms, (radius, spots), members, rows)?;
+                let rows = self.rows_of(members).await?;
+                group = self.begin_searches(terms, (radius, &group.spots), members, rows)?;
                 count = members.len();
             }
             let _lease = self.view.roster.lease(&self.view.roster.ledger.known());
             let (objects, logs, rows) = tokio::select! {
                 biased;
-                settled = self.find_objects(terms, asked, &mut group, &contender.turn) => settled?,
+                settled = self.find_objects(terms, asked, &mut group, contender.turn.id) => settled?,
                 () = self.until_deserted(&terms.catalog, members) => continue,
             };
             lap(members, "associate");
@@ -183,6 +183,12 @@ impl Writer {
                 _ if refusal.what_is_stale() == Some(Stale::Group) => return Err(refusal),
                 _ => contender.note_defeat(fingerprints_of(members))?,
             }
+            // An id may come into use anywhere. So if the group has to queue, it does so for the whole sky.
+            if let Some(new) = &entry.objects
+                && self.view.roster.ledger.known().may_have_taken_names(&terms.catalog, new)?
+            {
+                contender.turn.spots = Spots::everywhere();
+            }
         }
     }
 
@@ -196,19 +202,17 @@ impl Writer {
     ) -> Result<Searching> {
         let column = object_column(&terms.layout)?;
         let known = Candidates::new((&rows, &terms.layout), &terms.catalog, radius);
-        let (writer, mut found, spots) = (self.clone(), known.clone(), spots.clone());
+        let (writer, mut found, around) = (self.clone(), known.clone(), spots.clone());
         let first_search = start(async move {
-            writer.try_finding(&mut found, &spots, &writer.view.roster.ledger.known()).await?;
+            writer.try_finding(&mut found, &around, &writer.view.roster.ledger.known()).await?;
             Ok(found)
         });
         // The tables go in a request of their own, for a costly one must not hold up the commit.
         let head_start = self.start_matching(terms, members, (&rows, Some(column)));
-        let mut commits = members.iter().map(|member| &member.commit);
-        let has_old_ids = commits.any(|it| it.withdrawal.is_some() || !it.replaces.is_empty());
         Ok(Searching {
             rows,
             column,
-            has_old_ids,
+            spots: spots.clone(),
             known,
             first_search: Some(first_search.boxed()),
             head_start,
@@ -221,7 +225,7 @@ impl Writer {
         terms: &Terms,
         asked: &Association,
         group: &mut Searching,
-        turn: &Turn,
+        turn: u128,
     ) -> Result<Settled> {
         if let Some(search) = group.first_search.take() {
             group.known = search.await?;
@@ -242,10 +246,10 @@ impl Writer {
         state: &State,
         Terms { catalog, layout, .. }: &Terms,
         asked: &Association,
-        Searching { rows, column, known, has_old_ids, .. }: &mut Searching,
-        turn: &Turn,
+        Searching { rows, column, known, spots, .. }: &mut Searching,
+        turn: u128,
     ) -> Result<Settled> {
-        self.find(known, &turn.spots, state).await?;
+        self.find(known, spots, state).await?;
         let founders = match asked.options.as_ref().and_then(|options| options.found_where.as_ref())
         {
             Some(condition) => {
@@ -254,15 +258,18 @@ impl Writer {
             None => None,
         };
         let (radius, rules, column) = (asked.radius, asked.rules().cloned(), *column);
-        let none = match state.catalogs.companion(catalog, state.version()) {
+        let companion = state.catalogs.companion(catalog, state.version());
+        let none = match companion {
             Some(objects) => StoredObjects::none(&objects.layout, objects.is_tallied()),
             None => StoredObjects::none(
                 &Layout::of_objects(Radius::ZERO, rules.is_some()),
                 rules.is_some(),
             ),
         };
-        let (log, layout, known, turn) =
-            (rows.clone(), layout.clone(), known.clone(), turn.clone());
+        let (log, layout, known, spots) =
+            (rows.clone(), layout.clone(), known.clone(), spots.clone());
+        let if_named = companion.filter(|_| rules.as_ref().is_some_and(|it| it.new_id.is_some()));
+        let earlier = if_named.cloned();
         let matched_at = state.version();
         let settled = move || {
             let may_found = founders.map(|task| task.passing(&log)).transpose()?;
@@ -285,32 +292,30 @@ impl Writer {
                 founded_counts,
                 founded_at: Spots::of(&disturbed, radius),
                 matched_at,
-                spots: turn.spots,
-                turn: turn.id,
+                spots,
+                turn,
                 rules,
                 changes,
                 floor,
                 tombstones: None,
+                named,
+            };
+            let doubtful = match earlier {
+                Some(objects) => objects.ids_used_after(&new.named_ids()?, Version(0)),
+                None => Vec::new(),
             };
             let (schema, mut columns, _) = log.into_parts();
             columns[column] = objects;
             let rows = RecordBatch::try_new(schema, columns).map_err(Error::internal)?;
-            Ok(((new, [states, tombstones], rows), named))
+            Ok(((new, [states, tombstones], rows), IdList::of_integers(doubtful)?))
         };
-        let (settled, named) = self.view.workers.lane(true).compute(settled).await?;
-        // A row that is corrected, or is sent again after it has gone, keeps its id. An object far away may have that.
-        let range = named.iter().map(|&id| Ids::only(id)).fold(Ids::NONE, Ids::spanning);
+        let (settled, doubtful) = self.view.workers.lane(true).compute(settled).await?;
+        // The other ids had never been used by `state`. The ledger knows of any that have been since.
         if let Some(column) = asked.rules().and_then(|rules| rules.new_id.as_ref())
-            && let Some(objects) = state.catalogs.companion(catalog, matched_at)
-            && (*has_old_ids
-                || state
-                    .catalogs
-                    .get(catalog)
-                    .is_some_and(|own| objects.may_outlive_rows(range, own)))
+            && let Some(objects) = companion.filter(|_| !doubtful.is_empty())
         {
-            let ids = IdList::of(&[Arc::new(Int64Array::from(named))])?;
-            let found =
-                self.rows_with_ids((state, objects), (&ids, Default::default()), &[0]).await?;
+            metrics::counter!("skyweave_new_id_look_ups_total").increment(1);
+            let found = self.rows_with_ids((state, objects), (&doubtful, Version(0)), &[0]).await?;
             ids_in(&found).first().map_or(Ok(()), |&id| Err(new_id_in_use(column, id)))?;
         }
         Ok(settled)
