@@ -497,3 +497,14 @@ def test_whoever_seeds_objects_can_share_their_catalog_before_its_first_visit(us
     archive.sky.share(name, camera.name, write=True)
     for _ in range(2):
         assert camera.sky.ingest(name, star, associate=1).objects["object_id"].to_pylist() == [7]
+
+
+def test_a_first_load_in_parts_keeps_the_grants_of_the_seeded_objects(users, name):
+    archive, camera, _ = users
+    archive.sky.ingest(f"{name}@objects", {"id": [7], "ra": [1.0], "dec": [2.0]})
+    archive.sky.share(name, camera.name, write=True)
+    for part in range(2):
+        history = {"id": [part], "ra": [1.0], "dec": [2.0], "object_id": [7]}
+        camera.sky.ingest(name, history, key="history", id="id", part=(part, 2))
+    star = {"id": [2], "ra": [1.0], "dec": [2.0]}
+    assert camera.sky.ingest(name, star, associate=1).objects["object_id"].to_pylist() == [7]

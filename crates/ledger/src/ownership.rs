@@ -177,19 +177,19 @@ impl Catalogs {
         }
     }
 
-    /// That of the catalog called `name` or, while there is none, of an unfinished load of it.
-    /// Whoever seeds a catalog's objects before its first batch takes its name too.
-    /// A load has an owner but no grants, for those end with the catalog that it began beside.
+    /// That of the catalog called `name` or, while there is none, of its seeded objects, or else of an
+    /// unfinished load of either. A load has an owner but no grants, for those end with the catalog that it began beside.
     pub fn ownership(&self, name: &str) -> Option<Arc<Ownership>> {
-        let of = |name: &str| {
-            let of_load = || {
-                let copied = &self.loads_of(name).next()?.1.ownership;
-                Some(Ownership { owner: copied.owner.clone(), ..Default::default() }.into())
-            };
-            self.get(name).map(|catalog| catalog.ownership.clone()).or_else(of_load)
-        };
         let name = governing_name(name);
-        of(name).or_else(|| of(&crate::companion_name(name)))
+        let of_catalog = |name: &str| Some(self.get(name)?.ownership.clone());
+        let of_load = |name: &str| {
+            let copied = &self.loads_of(name).next()?.1.ownership;
+            Some(Ownership { owner: copied.owner.clone(), ..Default::default() }.into())
+        };
+        of_catalog(name).or_else(|| {
+            let objects = crate::companion_name(name);
+            of_catalog(&objects).or_else(|| of_load(name)).or_else(|| of_load(&objects))
+        })
     }
 
     /// That of a load or a catalog which `author` is about to begin.
