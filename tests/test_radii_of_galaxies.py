@@ -153,6 +153,22 @@ def test_a_radius_of_over_ten_degrees_is_refused_wherever_it_is(sky, stored, nam
     brute_force.assert_same(found, expected(ALERTS, with_value(huge, "reach", 700, None)))
 
 
+@pytest.mark.parametrize("rows", [3, 30_000])
+def test_a_batch_is_not_stored_if_its_match_would_refuse_its_own_radius(sky, name, rows):
+    def visit(last_reach):
+        reach = np.append(np.full(rows - 1, 0.001), last_reach)
+        ra = np.linspace(10, 11, rows)
+        return {"id": np.arange(rows), "ra": ra, "dec": np.zeros(rows), "reach": reach}
+
+    for number in range(3):
+        with pytest.raises(InvalidInput, match="10 is the most"):
+            sky.ingest(name, visit(36001), match={name: Match("reach")})
+        sky.ingest(name, visit(0.001))
+        assert sky.search(name).count() == (number + 1) * rows
+    receipt = sky.ingest(name, visit(36001), match={name: Match("reach", where="right.reach < 1")})
+    assert receipt.matches[name].num_rows == 3 * rows
+
+
 @pytest.mark.parametrize(
     ("radius", "options", "why"),
     [

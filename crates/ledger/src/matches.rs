@@ -68,6 +68,11 @@ pub struct OwnRadii {
 }
 
 impl Match {
+    /// Whether the rows of a batch of `catalog` bring radii that this match will use.
+    pub fn takes_radii_from(&self, catalog: &str) -> bool {
+        self.own_radii.is_some() && self.catalog == catalog
+    }
+
     /// Every pair with `catalog` within `radius`, in a table that is named after that catalog.
     pub fn all_pairs(catalog: impl Into<String>, radius: Radius) -> Self {
         let (catalog, (columns, conditions)) = (catalog.into(), Default::default());

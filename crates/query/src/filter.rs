@@ -313,7 +313,7 @@ fn unusable(sql: &str, cause: &DataFusionError) -> Error {
 }
 
 /// Stands for the segments of rows that are all at hand.
-struct AtHand;
+pub(crate) struct AtHand;
 
 impl Segments for AtHand {
     fn read(&self, _: skyweave_store::SegmentId, _: &[usize]) -> Result<Vec<ArrayRef>> {
@@ -333,10 +333,20 @@ impl crate::Task {
 
     /// Which of some `rows`, which begin with the columns of this search's catalog, meet its conditions.
     pub fn passing(&self, rows: &RecordBatch) -> Result<Vec<bool>> {
-        let mut selected = vec![true; rows.num_rows()];
-        for filter in self.filters(Side::Left) {
-            let columns = filter.columns.iter().map(|&column| rows.column(column).clone());
-            filter.narrow(columns.collect(), &mut selected, &AtHand)?;
+        self.passing_on(Side::Left, rows.num_rows(), |column| Ok(rows.column(column).clone()))
+    }
+
+    /// The same for so many `rows` of either side, whose columns can be `read`.
+    pub(crate) fn passing_on(
+        &self,
+        side: Side,
+        rows: usize,
+        read: impl Fn(usize) -> Result<ArrayRef>,
+    ) -> Result<Vec<bool>> {
+        let mut selected = vec![true; rows];
+        for filter in self.filters(side) {
+            let columns = filter.columns.iter().map(|&column| read(column));
+            filter.narrow(columns.collect::<Result<_>>()?, &mut selected, &AtHand)?;
         }
         Ok(selected)
     }

@@ -13,7 +13,7 @@ use skyweave_batch::{scale_of, scaled_numbers};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::{Astrometry, Extent, Extremes, Quantity, Radius};
 
-use crate::filter::Filter;
+use crate::filter::{AtHand, Filter};
 use crate::pace::Cost;
 use crate::{Binding, Find, Output, Plan, Pushdown, Query, Segments, Side, Task, Test, explain};
 
@@ -162,6 +162,15 @@ impl Test {
 }
 
 impl Task {
+    /// Succeeds unless this match would refuse the radius of some right rows, whose columns can be `read`.
+    pub fn check_radii(&self, read: impl Fn(usize) -> Result<ArrayRef>) -> Result<()> {
+        let (binding, side) = (self.binding(), self.binding().holding(Side::Right));
+        let Some(column) = binding.radius_column(side) else { return Ok(()) };
+        let rows = read(column)?.len();
+        let selected = self.passing_on(side, rows, &read)?;
+        binding.own_radii(side, (rows, Some(&selected)), read, &AtHand).map(drop)
+    }
+
     /// What a search for the largest radii of a side asks, if its rows have their own.
     pub fn scout_of(&self, side: Side) -> Result<Option<Binding>> {
         let binding = self.binding();

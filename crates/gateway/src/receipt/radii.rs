@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{OwnerId, State, Version};
+use skyweave_ledger::{Match, OwnerId, State, Version};
 use skyweave_query::{Plan, Side, Task};
 use skyweave_sky::Extremes;
 
 use super::Receipts;
+use crate::sorting::Sorted;
 
 /// Each takes 128 KiB at most, besides its conditions.
 const MOST_KEPT: usize = 128;
@@ -35,6 +36,23 @@ impl Radii {
 }
 
 impl Receipts {
+    /// Succeeds unless one of its `matches` would refuse a radius that a new batch of `catalog` itself brings.
+    pub(crate) async fn check_radii_of_batch(
+        &self,
+        (catalog, sorted): (&str, &Sorted),
+        matches: &[Match],
+    ) -> Result<()> {
+        for wanted in matches.iter().filter(|wanted| wanted.takes_radii_from(catalog)) {
+            let task = self.task_of(catalog, wanted, [&sorted.layout; 2]).await?;
+            let runs = sorted.runs.clone();
+            let check =
+                move || runs.iter().try_for_each(|run| task.check_radii(|at| run.column(at)));
+            let checked = sorted.lane.compute(check).await;
+            checked.map_err(|error| error.within(format_args!("the match '{}'", wanted.name)))?;
+        }
+        Ok(())
+    }
+
     /// The extremes of the right side of `task`, as `state` had that `at` some version, if it has radii
     /// of its own. Its plan needs those in place of the ledger's.
     pub(super) async fn radii_for(

@@ -142,6 +142,7 @@ impl Writer {
         if ingest.must_repeat {
             return Err(conflict(&ingest.catalog, &ingest.key));
         }
+        self.receipts.check_radii_of_batch((&ingest.catalog, &sorted), &ingest.matches).await?;
         stopwatch.lap("sort");
         let mut batch = Pending::new(ingest, target, sorted.fingerprint, &sorted.seen);
         if let Some(is_tallied) = is_tallied {

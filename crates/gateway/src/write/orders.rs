@@ -96,8 +96,9 @@ impl Writer {
         let Outline { visit, cuts } = outline;
         let catalog = charted(state, &visit)?;
         let policy = self.view.tiling_policy(state);
-        // Only a gateway that sees a table's own columns can tell whether it brings its rows' objects.
+        // Only a gateway that sees a table's own columns can tell whether it brings its rows' objects, or too large a radius.
         if state.catalogs.companion(&visit.catalog, state.version()).is_some()
+            || visit.matches.iter().any(|wanted| wanted.takes_radii_from(&visit.catalog))
             || cuts.len() > MOST_CUTS
             || !self.has_credit(
                 state,
