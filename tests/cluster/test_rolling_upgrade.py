@@ -82,3 +82,21 @@ def test_an_upgrade_is_finished_only_when_every_server_is_new(tmp_path, monkeypa
             ended = subprocess.run(line, capture_output=True, text=True, timeout=180, check=False)
             assert ended.returncode != 0 and "upgrade this Skyweave" in ended.stderr
             Path(node["dir"], "level").unlink(missing_ok=True)
+
+
+def test_health_names_a_member_that_is_started_on_the_release_before(tmp_path, monkeypatch):
+    with Cluster(tmp_path, "--nodes=5") as cluster:
+        cluster.send(member := cluster.processes(role="ledger")[:1])
+        monkeypatch.setenv(ACT_OLDER, "1")
+        cluster.start(member)
+        monkeypatch.delenv(ACT_OLDER)
+
+        def names_only_that():
+            health = cluster.health()
+            named = health["absent_ledger_members"], health["outdated_ledger_members"]
+            return named == ([], [member[0]["address"]]) and not health["healthy"]
+
+        eventually(names_only_that)
+        cluster.send(cluster.processes(name=member[0]["name"]))
+        cluster.start(member)
+        eventually(lambda: cluster.health()["healthy"])

@@ -40,6 +40,9 @@ pub struct Health {
     pub late_batches: u64,
     /// The catalogs whose senders are slowed or refused, until more of their segments are merged.
     pub slowed_catalogs: Vec<String>,
+    /// The addresses of the ledger's members that run a release from before the last upgrade was finished.
+    #[serde(default)]
+    pub outdated_ledger_members: Vec<String>,
 }
 
 impl Health {
@@ -48,6 +51,7 @@ impl Health {
     pub fn is_healthy(&self) -> bool {
         self.endangered_segments == 0
             && self.absent_ledger_members.is_empty()
+            && self.outdated_ledger_members.is_empty()
             && self.faulty_disks.is_empty()
             && self.nodes.iter().all(|node| node.usage.unchecked_bytes == 0)
     }

@@ -55,6 +55,7 @@ impl Health {
             "healthy": health.is_healthy(),
             "steward": health.steward,
             "absent_ledger_members": health.absent_ledger_members,
+            "outdated_ledger_members": health.outdated_ledger_members,
             "faulty_disks": health.faulty_disks,
             "version": health.version,
             "oldest_version": health.oldest_version,
@@ -78,7 +79,7 @@ impl Health {
             terminal::print("")?;
             for (field, value) in report.as_object().into_iter().flatten() {
                 let value = value.as_str().map_or_else(|| value.to_string(), String::from);
-                terminal::print(format_args!("{field:22}{value}"))?;
+                terminal::print(format_args!("{field:25}{value}"))?;
             }
             if health.held_up_seconds >= LONG_HOLD_UP_SECONDS {
                 terminal::print(

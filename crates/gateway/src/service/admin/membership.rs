@@ -50,9 +50,10 @@ impl Gateway {
 
     /// Asks every node what it has, for the ledger knows only what each once confirmed.
     pub async fn assess(&self) -> Result<Health> {
-        let (state, absent_ledger_members) = tokio::join!(
+        let (state, absent_ledger_members, outdated_ledger_members) = tokio::join!(
             self.view.roster.call_roll_afresh(),
-            self.view.roster.ledger.absent_members()
+            self.view.roster.ledger.absent_members(),
+            self.outdated_members()
         );
         let state = state?;
         self.view.check_founded(&state)?;
@@ -63,7 +64,13 @@ impl Gateway {
         let assessment =
             self.assessments.join(async move { examine(&roster, &workers, upkeep).await });
         let late_batches = self.view.late_batches(&state);
-        Ok(Health { absent_ledger_members, faulty_disks, late_batches, ..assessment.await? })
+        Ok(Health {
+            absent_ledger_members,
+            outdated_ledger_members,
+            faulty_disks,
+            late_batches,
+            ..assessment.await?
+        })
     }
 }
 
@@ -134,6 +141,7 @@ pub(super) fn health(state: &State, totals: &Totals, census: &Census, debt: &Deb
     let mut health = Health {
         nodes: members.iter().map(node_health).collect(),
         absent_ledger_members: Vec::new(),
+        outdated_ledger_members: Vec::new(),
         faulty_disks: Vec::new(),
         steward: state.term.steward.clone(),
         version: state.version(),

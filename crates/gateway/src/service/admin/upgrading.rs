@@ -1,7 +1,8 @@
 //! Finding out which build each server runs, and raising the ledger's level once all are new enough.
 //!
 //! A server that starts on the old build just after it was asked about does no harm. A gateway stops at
-//! the entry that raises the level, and a node as soon as it is told of that.
+//! the entry that raises the level, and a node as soon as it is told of that. A member of the ledger
+//! reads no entry and so goes on, but `health` names it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +28,16 @@ impl Gateway {
             }
         }
         Ok(upgrade)
+    }
+
+    /// The members of the ledger that say that they lack its level.
+    pub(super) async fn outdated_members(&self) -> Vec<String> {
+        let ledger = &self.view.roster.ledger;
+        let (level, builds) = (ledger.known().level, ledger.builds_of_members().await);
+        let if_outdated = |(address, said): (String, Option<Vec<u8>>)| {
+            (Build::from_bytes(&said?)?.level < level).then_some(address)
+        };
+        builds.into_iter().filter_map(if_outdated).collect()
     }
 
     async fn servers(&self, state: &State) -> Vec<Server> {

@@ -162,13 +162,14 @@ impl Gateway {
                 false => Arc::default(),
             }
         };
-        let (stocks, absent_ledger_members) = tokio::join!(stocks, roster.ledger.absent_members());
+        let (stocks, absent_ledger_members, outdated_ledger_members) =
+            tokio::join!(stocks, roster.ledger.absent_members(), self.outdated_members());
         let (state, sightings) = (roster.ledger.known(), roster.sightings());
         let inventory = roster.inventory.clone();
         let count = move || {
             let (began, census) = (Instant::now(), stocks.as_greeted(&state.members, &sightings));
             let health = inventory.at(&state, |all| health(&state, all, &census, &Debt::default()));
-            let health = Health { absent_ledger_members, ..health };
+            let health = Health { absent_ledger_members, outdated_ledger_members, ..health };
             let until = Instant::now() + rest_after(began).min(LONGEST_REST);
             let answering = answering(&state, &sightings);
             *last = Some(Count { health: health.clone(), answering, until });
