@@ -90,6 +90,7 @@ def test_all_secrets_are_replaced_during_a_night_and_no_batch_fails(tmp_path):
         folder, receipts = tmp_path / "secrets", []
         before = {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
         old_token, gateways = cluster.description["token"], each_gateway(cluster)
+        (old_pem := tmp_path / "old.pem").write_bytes((folder / "authority.pem").read_bytes())
         old_authority = ssl.create_default_context(cafile=folder / "authority.pem")
         page = cluster.processes(role="gateway")[0]["http"] + "/healthz"
         assert "rotate` first" in secrets("retire", cluster).stderr
@@ -114,6 +115,8 @@ def test_all_secrets_are_replaced_during_a_night_and_no_batch_fails(tmp_path):
             assert sky.search("night").count() == sum(receipt.rows for receipt in receipts)
         time.sleep(1.1)  # A certificate is read again when it is used, if it is a second old.
         assert "CERTIFICATE_VERIFY_FAILED" in distrust(page, old_authority)
+        with pytest.raises(skyweave.Unavailable, match=r"use the cluster's current authority\.pem"):
+            skyweave.connect(gateways[0], new_token, authority=old_pem, timeout=20).catalogs()
         after = b"".join(path.read_bytes() for path in folder.rglob("*") if path.is_file())
         assert not [path for path, secret in before.items() if secret in after]
 

@@ -179,7 +179,7 @@ fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
     }
     let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
     let cause = causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string);
-    broken(format!("the link to {peer} failed ({cause}); try again"))
+    broken(crate::link::failure_of(peer, &cause))
 }
 
 /// The serving end of exchanges.

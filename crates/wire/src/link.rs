@@ -119,6 +119,17 @@ impl Link {
     }
 }
 
+/// What to tell a caller whose link to `peer` has failed for this `cause`.
+pub(crate) fn failure_of(peer: &str, cause: &str) -> String {
+    let remedy = match cause.contains("invalid peer certificate") {
+        true => {
+            "use the cluster's current authority.pem, and check that the server's certificate is current and for that name"
+        }
+        false => "try again",
+    };
+    format!("the link to {peer} failed ({cause}); {remedy}")
+}
+
 impl Link<Arc<Line>> {
     /// For a server's calls to a node, which are in plain frames.
     pub(crate) fn between_servers(

@@ -71,7 +71,7 @@ impl Line {
         connection.called.notify_one();
         reply.await.map_err(|_| {
             let cause = call.connection.calls.lock().failure.clone().unwrap_or_default();
-            Error::unavailable(format!("the link to {} failed ({cause}); try again", self.address))
+            Error::unavailable(crate::link::failure_of(&self.address, &cause))
         })
     }
 
