@@ -10,8 +10,8 @@ fn run_to_its_end(members: &Members, member: usize) -> String {
     String::from_utf8(members.command(member, false).output().unwrap().stderr).unwrap()
 }
 
-/// Starts a member that has a sound disk. It is admitted and stores its copy, but cannot write the
-/// label that comes just before its vote until the result is called.
+/// Starts a member that has a sound disk. It stores its copy, but cannot write the label that must
+/// come before its admission, and so before its vote, until the result is called.
 pub(crate) async fn start_and_hold_before_its_vote(
     members: &mut Members,
     member: usize,
