@@ -7,7 +7,9 @@
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
-use crate::{Commit, Ids, Spots, State, Version, governing_name, is_companion, objects_changed};
+use crate::{
+    Commit, Ids, Placing, Spots, State, Version, governing_name, is_companion, objects_changed,
+};
 
 /// What a batch of a companion relies on, and what it disturbs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +28,9 @@ pub struct ObjectEdit {
     pub merges: Vec<(i64, i64)>,
     /// The id of its [turn](crate::Turn), which ends if it is committed.
     pub turn: u128,
+    /// How it has placed the objects that it keeps, if it merges any.
+    #[serde(default)]
+    pub placing: Option<Placing>,
 }
 
 impl State {
@@ -44,9 +49,11 @@ impl State {
                 "'{name}' was begun meanwhile with other columns; send the table again"
             )));
         }
-        let is_disturbed = companion
-            .zip(edit.found_at.as_ref())
-            .is_some_and(|(objects, spots)| self.may_have_changed_near(objects, spots, since));
+        let is_disturbed = companion.zip(edit.found_at.as_ref()).is_some_and(|(objects, spots)| {
+            // A first visit settles the placing, wherever it is.
+            edit.placing.is_some_and(|placing| placing != objects.placing())
+                || self.may_have_changed_near(objects, spots, since)
+        });
         let has_new_parts = catalogs
             .load(name, key)
             .is_some_and(|load| load.parts.values().any(|(version, ..)| *version > since));

@@ -7,7 +7,8 @@ use skyweave_error::{Result, invalid};
 
 use crate::used_ids::UsedIds;
 use crate::{
-    Catalog, Catalogs, Ids, Merge, OBJECT_ID, ObjectRules, Version, governing_name, is_companion,
+    Catalog, Catalogs, Ids, Merge, OBJECT_ID, ObjectRules, Placing, Version, governing_name,
+    is_companion,
 };
 
 /// What a catalog or a companion remembers about objects. It is empty if they have none.
@@ -40,6 +41,11 @@ impl Catalog {
     /// The settings of this companion's first association, if it has had one.
     pub fn object_rules(&self) -> Option<Arc<ObjectRules>> {
         if self.is_tallied() { self.objects.rules.clone() } else { Some(Arc::default()) }
+    }
+
+    /// Where this companion's objects are. Until a first visit says otherwise, they have the default of `Associate`.
+    pub fn placing(&self) -> Placing {
+        self.object_rules().map_or(Placing::Mean, |rules| rules.position)
     }
 
     /// Those of the `sorted` ids that one of this companion's objects may have been given after `version`.

@@ -18,9 +18,10 @@ use skyweave_error::{Error, Result, Stale};
 use skyweave_ledger::{
     Amendment, Beat, Change, ChangeRequest, Checkpoint, Decision, Doubt, EmbeddedLog, Entry,
     Fingerprint, Fit, Footprint, Holder, Holders, IdList, Ids, Layout, Ledger, Log, Look, Match,
-    Member, Move, NewObjects, News, NodeId, ObjectChanges, ObjectRules, OwnerId, Part, Position,
-    Publish, Replacement, Seen, Segment, Spots, State, Status, Swap, Target, Verdict, Version,
-    Versions, columns_changed, group_is_divided, objects_changed, rows_came_meanwhile,
+    Member, Move, NewObjects, News, NodeId, ObjectChanges, ObjectEdit, ObjectRules, OwnerId, Part,
+    Placing, Position, Publish, Replacement, Seen, Segment, Spots, State, Status, Swap, Target,
+    Verdict, Version, Versions, columns_changed, group_is_divided, objects_changed,
+    rows_came_meanwhile,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
@@ -767,6 +768,29 @@ fn an_association_is_void_if_one_of_its_new_ids_was_taken_anywhere_since_its_mat
     cluster.apply(between).unwrap();
     let objects = cluster.0.catalogs.get("stars@objects").unwrap();
     assert_eq!(objects.ids_used_after(&[1, 5, 11, 20], Version(0)), [1, 11, 20]);
+}
+
+#[test]
+fn a_merge_is_void_if_a_first_visit_far_away_has_settled_another_placing() {
+    let mut cluster = Cluster::new();
+    let Entry::Publish(mut first) = association(&cluster, &["a"], 0) else { unreachable!() };
+    first.objects.as_mut().unwrap().rules = Some(Arc::default());
+    cluster.apply(Entry::Publish(first)).unwrap();
+    let spots = Spots::of(&[Cell::new(0, 9).unwrap().keys().start], Radius::ZERO);
+    let verdicts = [Placing::Mean, Placing::First].map(|placing| {
+        let edit = ObjectEdit {
+            looked_at: cluster.0.version(),
+            absent: Ids::NONE,
+            found_at: Some(spots.clone()),
+            spots: spots.clone(),
+            is_tallied: true,
+            merges: vec![(1, 2)],
+            turn: 0,
+            placing: Some(placing),
+        };
+        cluster.0.check_edit_holds(("stars@objects", "merge"), &edit)
+    });
+    assert_eq!(verdicts, [Err(objects_changed()), Ok(())]);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use futures::stream::TryStreamExt;
 use skyweave_batch::{StoredObjects, hash_in_any_order};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{
-    Fingerprint, IdList, MOST_MERGES, ObjectEdit, Placing, State, Target, Withdrawal, is_companion,
+    Fingerprint, IdList, MOST_MERGES, ObjectEdit, State, Target, Withdrawal, is_companion,
 };
 use skyweave_protocol::{Ingest, Rows, Stopwatch};
 
@@ -115,8 +115,7 @@ impl Writer {
             )));
         }
         let all = concat_batches(found[0].schema_ref(), &found).map_err(Error::internal)?;
-        // Until a first visit says otherwise, the objects have the default of `Associate`.
-        let placing = objects.object_rules().map_or(Placing::Mean, |rules| rules.position);
+        let placing = objects.placing();
         let (own_pairs, own_layout) = (pairs.to_vec(), layout.clone());
         let work_out = move || {
             let stored =
@@ -142,8 +141,11 @@ impl Writer {
             Ok((run, joining.len() as u64, hidden))
         };
         let (run, kept_count, hidden) = self.view.workers.lane(false).compute(work_out).await?;
-        let edit =
-            ObjectEdit { merges: pairs.to_vec(), ..edit_of(state, name, &found, run.as_slice())? };
+        let edit = ObjectEdit {
+            merges: pairs.to_vec(),
+            placing: Some(placing),
+            ..edit_of(state, name, &found, run.as_slice())?
+        };
         let (withdrawal, tombstones) =
             self.stage_tombstones(ingest, &sought, (objects, vec![hidden])).await?;
         // Followers are told that the duplicates have gone. The kept objects are the batch's rows.

@@ -99,6 +99,7 @@ pub(super) fn edit_of(
         is_tallied: state.catalogs.is_seeded_with_tallies(name),
         merges: Vec::new(),
         turn: 0,
+        placing: None,
     })
 }
 
