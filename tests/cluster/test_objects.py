@@ -113,7 +113,7 @@ def test_a_gateway_that_lags_gives_no_id_to_a_second_object(cluster):
         ahead, behind = skies[:2]
         found(ahead, 0, 0)
         for id_, take in enumerate([found_and_retract, found, seed] * 4, 1):
-            # A commit brings a gateway up to date. An idle one then hears nothing for half a second.
+            # A commit brings a gateway up to date. If idle, it hears nothing for half a second.
             found(behind, -id_, 0)
             take(ahead, id_, id_)
             with pytest.raises(skyweave.Conflict, match="another object"):
