@@ -4,6 +4,7 @@ use async_trait::async_trait;
 use skyweave_consensus::{AppendError, Client, Run};
 use skyweave_error::{Error, Result};
 
+use crate::compression::{compressed, expanded};
 use crate::{Checkpoint, Log, Position, Stretch, WriteError};
 
 /// A [`Log`] on a cluster's members. A call moves from one to another, and gives up after five seconds.
@@ -26,6 +27,7 @@ impl Log for ReplicatedLog {
     }
 
     async fn append_in(&self, run: Option<Run>, entry: Vec<u8>) -> Result<Position, WriteError> {
+        let entry = compressed(entry).await;
         self.0.append_in(run, entry).await.map(Position).map_err(|failure| match failure {
             AppendError::Refused(reason) => WriteError::Refused(Error::unavailable(reason)),
             AppendError::InDoubt(cause) => WriteError::InDoubt(Error::unavailable(cause)),
@@ -42,13 +44,15 @@ impl Log for ReplicatedLog {
 
     async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
         let read = self.0.read(after.0, through.0).await.map_err(Error::unavailable)?;
-        let checkpoint = |(position, state)| Checkpoint { position: Position(position), state };
-        let entries = read.entries.into_iter().map(|(position, entry)| (Position(position), entry));
+        let checkpoint =
+            |(position, state)| Checkpoint { position: Position(position), state: expanded(state) };
+        let entries =
+            read.entries.into_iter().map(|(position, entry)| (Position(position), expanded(entry)));
         Ok(Stretch { checkpoint: read.checkpoint.map(checkpoint), entries: entries.collect() })
     }
 
     async fn fold(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
-        self.0.fold(position.0, state).await.map_err(Error::unavailable)
+        self.0.fold(position.0, compressed(state).await).await.map_err(Error::unavailable)
     }
 
     fn in_memory_after(&self) -> Option<Position> {

@@ -136,7 +136,7 @@ pub(crate) fn follow(world: &World, place: usize) {
     };
     for (position, bytes) in member.committed_after(after.0) {
         if !checkers::rollback::on_append(world) {
-            world.record(Position(position), &bytes);
+            world.record(Position(position), &skyweave_ledger::expanded(bytes));
         }
     }
     let machine = &mut world.ledger.lock()[place];
