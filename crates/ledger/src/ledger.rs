@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
 use serde::Deserialize;
@@ -26,6 +27,8 @@ pub struct Ledger {
     log: Arc<dyn Log>,
     state: RwLock<State>,
     reading: tokio::sync::Mutex<()>,
+    /// The furthest position that any caller has come to wait for since the last read began.
+    awaited: AtomicU64,
     /// What became of the latest entries.
     verdicts: Mutex<BTreeMap<Position, Result<Outcome>>>,
     growth: Mutex<Growth>,
@@ -44,8 +47,8 @@ struct Growth {
 impl Ledger {
     /// Starts to follow `log` from its newest checkpoint.
     pub fn new(log: Arc<dyn Log>) -> Self {
-        let (state, reading, verdicts, growth, unfolded, latest_logs) = Default::default();
-        Self { log, state, reading, verdicts, growth, unfolded, latest_logs }
+        let (state, reading, awaited, verdicts, growth, unfolded, latest_logs) = Default::default();
+        Self { log, state, reading, awaited, verdicts, growth, unfolded, latest_logs }
     }
 
     /// Appends `entry`. Gives what it did, and a state that has it.
@@ -184,10 +187,13 @@ impl Ledger {
     /// A state that has every entry up to `position`, which the log has reached.
     async fn through(&self, position: Position) -> Result<State> {
         if self.state.read().position < position {
+            self.awaited.fetch_max(position.0, Relaxed);
             let _alone = self.reading.lock().await;
             let state = self.known();
             if state.position < position {
-                let state = self.read(state, position).await?;
+                // Those who wait behind this share its call, and its copy of the state.
+                let furthest = position.max(Position(self.awaited.swap(0, Relaxed)));
+                let state = self.read(state, furthest).await?;
                 *self.state.write() = state;
             }
         }

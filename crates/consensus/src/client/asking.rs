@@ -58,6 +58,8 @@ pub(super) struct Route {
     last_scout: Mutex<Option<Instant>>,
     last_race: Mutex<Option<Instant>>,
     last_move: Mutex<Option<Instant>>,
+    /// The member that was last found to be busy, and when.
+    busy: Mutex<Option<(usize, Instant)>>,
 }
 
 /// Whether the `last` turn was long enough ago. If so, this is the next.
@@ -77,6 +79,7 @@ impl Route {
             last_scout: Mutex::default(),
             last_race: Mutex::default(),
             last_move: Mutex::default(),
+            busy: Mutex::default(),
         }
     }
 
@@ -92,13 +95,23 @@ impl Route {
         *self.first.lock()
     }
 
-    /// Leaves a `busy` member for another, which `choice` picks.
+    /// Leaves a `busy` member for another, which `choice` picks. For a while, copies go to it last.
     pub(super) fn avoid(&self, busy: usize, choice: u128) {
+        *self.busy.lock() = Some((busy, Instant::now()));
         let count = self.links.len();
         if self.first() == busy && count > 1 && takes_a_turn(&self.last_move, MOVE_EVERY) {
             let step = 1 + (choice / count as u128 % (count - 1) as u128) as usize;
             self.prefer((busy + step) % count);
         }
+    }
+
+    /// The members in the order in which they are asked.
+    fn order(&self) -> Vec<usize> {
+        let (first, count) = (self.first(), self.links.len());
+        let busy = self.busy.lock().filter(|(_, at)| at.elapsed() < MOVE_EVERY);
+        let mut order = Vec::from_iter((first..first + count).map(|member| member % count));
+        order.sort_by_key(|&member| member != first && busy.is_some_and(|(it, _)| it == member));
+        order
     }
 
     /// Twice as long as answers have lately taken, unless there has been none for as long.
@@ -113,15 +126,15 @@ impl Route {
         ask: Ask,
         deadline: Instant,
     ) -> Result<(Said, bool), Unanswered> {
-        let (request, began, first) = (&Request(ask), Instant::now(), *self.first.lock());
-        if self.links.is_empty() {
+        let (request, began, order) = (&Request(ask), Instant::now(), self.order());
+        let Some(&first) = order.first() else {
             let reason = "the ledger has no members; give their addresses".into();
             return Err(Unanswered { reason, is_in_doubt: false });
-        }
+        };
         let is_scout = takes_a_turn(&self.last_scout, SCOUT_EVERY);
         let hedge = || if is_scout { HEDGE } else { self.hedge() };
         let send = async |turn: usize| {
-            let (member, sent) = ((first + turn) % self.links.len(), Instant::now());
+            let (member, sent) = (order[turn % order.len()], Instant::now());
             (member, self.links[member].call(request).await, sent.elapsed())
         };
         let mut copies = FuturesUnordered::from_iter([send(0)]);
@@ -149,7 +162,7 @@ impl Route {
             }
             let next_copy = if is_winding_up { end } else { next_retry.min(next_hedge) };
             if now >= next_copy {
-                awaited.push((first + turn) % self.links.len());
+                awaited.push(order[turn % order.len()]);
                 copies.push(send(turn));
                 (turn, silent_since, next_retry) = (turn + 1, now + backoff, deadline);
                 continue;
@@ -247,6 +260,16 @@ mod tests {
             assert!(join_all(burst).await.iter().all(Result::is_ok));
         }
         links
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn for_a_while_a_copy_goes_to_a_busy_member_last() {
+        let links = (0..4).map(|_| Arc::new(Stepping::default()) as _).collect();
+        let route = Route::new(links, 1, Duration::ZERO);
+        route.avoid(2, 0);
+        assert_eq!(route.order(), [1, 3, 0, 2]);
+        sleep(MOVE_EVERY).await;
+        assert_eq!(route.order(), [1, 2, 3, 0]);
     }
 
     #[tokio::test(start_paused = true)]

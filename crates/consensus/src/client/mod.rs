@@ -160,10 +160,9 @@ impl Client {
     pub async fn read(&self, after: u64, through: u64) -> Result<Stretch, String> {
         if through <= after {
             return Ok(Stretch::default());
-        } else if let Some(entries) = self.window.lock().read(after, through) {
-            return Ok(Stretch { checkpoint: None, entries });
         }
-        let (mut stretch, mut reached, mut spoiled) = (Stretch::default(), after, 0);
+        let (entries, mut reached) = self.window.lock().read(after, through);
+        let (mut stretch, mut spoiled) = (Stretch { checkpoint: None, entries }, 0);
         while reached < through {
             let news = self
                 .ask_to_read(Wanted::Between(reached, through), Instant::now() + PATIENCE)
@@ -345,6 +344,7 @@ impl Client {
     fn hear(&self, route: &Route, wanted: Wanted, news: &mut News) {
         // The leader leaves out the entries when it has too many gateways to send them to.
         if matches!(wanted, Wanted::After(_)) && news.page.is_none() {
+            self.window.lock().note_refusal();
             let leader = route.first();
             [&self.reads, &self.polls].iter().for_each(|route| route.avoid(leader, self.identity));
         }

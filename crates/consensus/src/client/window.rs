@@ -1,13 +1,19 @@
 //! The entries that came back with appends and pins, so that reading them takes no further call.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::protocol::{Page, Wanted};
 
 /// A client that appends and does not read stops asking for entries when it holds this much.
 const MOST_BYTES: usize = 4 << 20;
+
+/// Calls that overlap each bring back the same entries. So once the leader has been short of bytes, a
+/// client gets entries only by reading them, which sends each once, and this long passes before it asks again.
+const SPARING_FOR: Duration = Duration::from_secs(5);
 
 /// All the entries between two positions. It begins where the client's last read ended.
 #[derive(Default)]
@@ -17,12 +23,22 @@ pub(super) struct Window {
     through: u64,
     entries: VecDeque<(u64, Bytes)>,
     bytes: usize,
+    last_refused: Option<Instant>,
 }
 
 impl Window {
     pub(super) fn wanted(&self) -> Wanted {
         let has_room = self.after > 0 && self.bytes < MOST_BYTES;
-        if has_room { Wanted::After(self.through) } else { Wanted::Nothing }
+        if has_room && !self.is_sparing() { Wanted::After(self.through) } else { Wanted::Nothing }
+    }
+
+    /// Notes that an answer has left out the entries that were wanted.
+    pub(super) fn note_refusal(&mut self) {
+        self.last_refused = Some(Instant::now());
+    }
+
+    fn is_sparing(&self) -> bool {
+        self.last_refused.is_some_and(|at| at.elapsed() < SPARING_FOR)
     }
 
     /// Takes in a page that was `wanted`, up to the first entry whose pieces would have to be fetched.
@@ -41,16 +57,15 @@ impl Window {
         self.through = self.through.max(page.through);
     }
 
-    /// The entries between two positions, if it has them all.
-    pub(super) fn read(&mut self, after: u64, through: u64) -> Option<Vec<(u64, Vec<u8>)>> {
-        if self.after == 0 || after < self.after || through > self.through {
-            return None;
+    /// The first of the entries between two positions, and the position that they reach.
+    pub(super) fn read(&self, after: u64, through: u64) -> (Vec<(u64, Vec<u8>)>, u64) {
+        if self.after == 0 || after < self.after {
+            return (Vec::new(), after);
         }
         let between = self.entries.iter().take_while(|(position, _)| *position <= through);
         let between = between.filter(|(position, _)| *position > after);
         let entries = between.map(|(position, entry)| (*position, entry.to_vec())).collect();
-        self.advance(through);
-        Some(entries)
+        (entries, through.min(self.through).max(after))
     }
 
     /// Notes that the client has read through this position.

@@ -75,6 +75,31 @@ async fn the_leader_sends_fifty_gateways_little_more_than_five() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_of_many_gateways_is_sent_an_entry_once_though_its_calls_overlap() {
+    const GATEWAYS: usize = 40;
+    const ENTRIES_EACH: usize = 50;
+    const BYTES: usize = 4000;
+    let members = Members::start(5).await;
+    let gateway = async |number: usize| {
+        let (log, gate) = members.log_at(&Vec::from_iter((0..5).map(|step| (number + step) % 5)));
+        gate.delays.lock().fill((Duration::from_millis(1), Duration::from_millis(1)));
+        let (mut reached, mut count) = (Position(0), 0);
+        for _ in 0..ENTRIES_EACH {
+            let (own, _, _) =
+                tokio::join!(log.append(vec![7; BYTES]), log.pin(), log.follow(reached));
+            let own = own.unwrap();
+            count += log.read(reached, own).await.unwrap().entries.len();
+            reached = own;
+        }
+        (gate.answered_bytes.lock().iter().sum::<usize>(), count * BYTES)
+    };
+    let all = join_all((0..GATEWAYS).map(gateway)).await;
+    let (sent, needed) = all.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    println!("{sent} bytes were sent, and {needed} were needed");
+    assert!(needed < sent && 10 * sent < 11 * needed);
+}
+
+#[tokio::test(start_paused = true)]
 async fn waiting_entries_share_a_sync() {
     let members = with_syncs_of(5, 10).await;
     assert!(append(&*members.log().0, 200, 1).await < Duration::from_millis(50));
