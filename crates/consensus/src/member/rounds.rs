@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 /// The time between rounds is a millisecond for each so many clients.
 const CLIENTS_PER_MS: usize = 3;
-const LONGEST_GAP: Duration = Duration::from_millis(10);
+const LONGEST_GAP: Duration = Duration::from_millis(25);
 
 /// Clients are counted in periods of this length.
 const PERIOD: Duration = Duration::from_millis(200);
@@ -81,6 +81,6 @@ mod tests {
             gaps_ms.push(rounds.next().map(|due| (due - Instant::now()).as_millis()));
             advance(2 * PERIOD).await;
         }
-        assert_eq!(gaps_ms, [None, Some(4), Some(10), None]);
+        assert_eq!(gaps_ms, [None, Some(4), Some(25), None]);
     }
 }
