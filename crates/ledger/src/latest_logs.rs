@@ -9,8 +9,8 @@ use skyweave_store::SegmentId;
 
 use crate::{Entry, Spots, Staged};
 
-/// That is 16 MiB, and more rows than a camera has in all its visits to the fields that it is on.
-const MOST_CELLS: usize = 1 << 21;
+/// That is 64 MiB, and more rows than ten cameras have in all their visits to the fields that they are on.
+const MOST_CELLS: usize = 1 << 23;
 
 /// What each log segment counts for besides its own cells.
 const CELLS_PER_LOG: usize = 64;
@@ -66,8 +66,8 @@ mod tests {
         let keys = Vec::from_iter((0..8192 - CELLS_PER_LOG as u64).map(|row| row << 40));
         let (spots, staging) = (Spots::of(&keys, Radius::USUAL_MARGIN), StagingId::fresh());
         let mut logs = LatestLogs::default();
-        (0..600).for_each(|number| logs.insert(staging.segment(number / 2), &spots));
-        let kept = (0..300).filter(|&number| logs.get(staging.segment(number)).is_some());
-        assert!(kept.eq(300 - 256..300));
+        (0..2200).for_each(|number| logs.insert(staging.segment(number / 2), &spots));
+        let kept = (0..1100).filter(|&number| logs.get(staging.segment(number)).is_some());
+        assert!(kept.eq(1100 - 1024..1100));
     }
 }
