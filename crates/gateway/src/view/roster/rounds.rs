@@ -19,6 +19,10 @@ pub(crate) const ROUND: Duration = Duration::from_secs(1);
 /// About how many nodes that are well a round greets. A cluster no larger is greeted whole.
 pub(crate) const NODES_PER_ROUND: usize = 32;
 
+/// But each is greeted at least once in so many rounds. Networks forget the way to a machine after
+/// half a minute of silence, and a visit would then wait while it is found again.
+const MOST_TURNS: usize = 20;
+
 impl Roster {
     /// Greets the nodes in turn, until something calls for the whole roll: a node that is not as the
     /// ledger has it, or a long silence of them all.
@@ -51,8 +55,8 @@ impl Roster {
     fn due(&self, state: &State, name: &str, round: u64) -> Vec<String> {
         let addresses = self.addresses(state);
         // A silent ledger may come back as an old copy, and only one node may know better.
-        let turns =
-            if self.is_adrift() { 1 } else { addresses.len().div_ceil(NODES_PER_ROUND) as u64 };
+        let most_turns = if self.is_adrift() { 1 } else { MOST_TURNS };
+        let turns = addresses.len().div_ceil(NODES_PER_ROUND).min(most_turns) as u64;
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let disks: BTreeMap<_, _> =
             state.members.iter().map(|(_, member)| (&member.address, member.disk)).collect();
@@ -143,6 +147,12 @@ mod tests {
         assert!(!large.is_out_of_touch());
         let (small, _, _folder) = roster(32).await;
         assert_eq!(greeted_within(&small, 1000).await, 32);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_node_of_a_thousand_goes_half_a_minute_without_a_greeting() {
+        let (roster, _, _folder) = roster(1000).await;
+        assert_eq!(greeted_within(&roster, 25_000).await, 1000);
     }
 
     #[tokio::test(start_paused = true)]
