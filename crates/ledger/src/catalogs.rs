@@ -8,6 +8,7 @@ use skyweave_error::{Error, Result, Subject, invalid};
 use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
 
+use crate::name_hints::Sought;
 use crate::{
     Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, Named, Origin, OwnerId,
     Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Timeline,
@@ -151,7 +152,7 @@ impl Catalogs {
 
     /// The catalog called `name`, if the latest version has one.
     pub fn get(&self, name: &str) -> Option<&Catalog> {
-        self.iter().find(|catalog| catalog.name == name)
+        self.find_named((Sought::Catalog, name), |it| it.dropped.is_none() && it.name == name)
     }
 
     /// The catalog that was called `name` at `version`.

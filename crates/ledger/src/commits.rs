@@ -1,6 +1,7 @@
 //! What a commit does to the catalogs: it adds a batch or a part, and may change the columns and
 //! retract other batches in the same version.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result, Stale, invalid};
@@ -212,19 +213,20 @@ impl Catalogs {
             return Ok(self.next_version());
         }
 
-        let mut catalog = self.get(name).cloned().unwrap_or_else(|| {
+        let mut catalog = self.get(name).map(Cow::Borrowed).unwrap_or_else(|| {
             let mut new = Catalog::new(name, version, load.layout.clone());
             new.ownership = self.ownership_for(name, commit.author.as_ref());
             new.shapes.seen = load.shapes.seen.clone();
-            new
+            Cow::Owned(new)
         });
         if let Some(amendment) = of_catalog {
             let withdraws = withdrawal.is_some();
             amendment.layout.iter().try_for_each(|new| catalog.check_keeps_ids(new, withdraws))?;
-            catalog.amend(amendment, version)?;
+            catalog.to_mut().amend(amendment, version)?;
         }
-        Extremes::add_to(&mut catalog.shapes.extremes, load.shapes.extremes.as_ref());
-        let renumber = |layout| catalog.shapes.add(layout, &catalog.layout);
+        let mut new_shapes = catalog.shapes.clone();
+        Extremes::add_to(&mut new_shapes.extremes, load.shapes.extremes.as_ref());
+        let renumber = |layout| new_shapes.add(layout, &catalog.layout);
         let shapes = load.shapes.layouts(&load.layout).map(renumber).collect::<Result<Vec<_>>>()?;
         let renumbered = |shape: Shape| shapes[usize::from(shape.0)];
 
@@ -251,9 +253,11 @@ impl Catalogs {
         let replaced = load.replaces.iter().map(|old| Ok(catalog.record(old)?.cloned()));
         let replaced = replaced.collect::<Result<Vec<_>>>()?;
 
-        // With the old copy gone, the batches of a group change the catalog's maps in place.
         let id = catalog.id();
-        self.by_creation.insert(id, catalog);
+        if let Cow::Owned(catalog) = catalog {
+            self.by_creation.insert(id, catalog);
+        }
+        self.by_creation[&id].shapes = new_shapes;
         withdrawal.iter().for_each(|withdrawal| self.withdraw(id, withdrawal, version));
         let catalog = &mut self.by_creation[&id];
         catalog.retract(replaced.iter().flatten(), version);

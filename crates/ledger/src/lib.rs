@@ -40,6 +40,7 @@ mod matches;
 mod members;
 mod merges;
 mod motion;
+mod name_hints;
 mod news;
 mod object_edits;
 mod object_notes;

@@ -15,6 +15,7 @@ use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_sky::{Cell, Radius};
 
 use crate::catalog::{MOST_CELLS_OF_A_FOOTPRINT, coarsened};
+use crate::name_hints::Sought;
 use crate::table_weight::LEAST_TABLE_BYTES;
 use crate::verdicts::{Judging, Progress};
 use crate::{
@@ -241,7 +242,7 @@ impl Catalogs {
     /// The objects of the catalog that was called `name` at `version`, if it had any.
     pub fn companion(&self, name: &str, version: Version) -> Option<&Catalog> {
         let is_named = |other: &Catalog| other.name.strip_suffix(COMPANION_SUFFIX) == Some(name);
-        self.kept().find(|other| is_named(other) && other.is_in(version))
+        self.find_named((Sought::Companion, name), |other| is_named(other) && other.is_in(version))
     }
 
     /// The companion of the catalog `name`, which the latest version begins if there is none. It keeps
@@ -398,6 +399,12 @@ impl State {
         let count = new.founded_counts.iter().map(|&count| numbered(count) as u64).sum();
         let earlier = self.catalogs.id_before_new_objects(name, count).map_err(alone)?;
         self.check_safe(entry.segments(), entry.since)?;
+        // This is the usual reason to stop halfway, and going back from there is dear.
+        if let Some(catalog) = self.catalogs.get(name)
+            && entry.batches.iter().skip(1).any(|it| catalog.unfiled.contains_key(&*it.key))
+        {
+            return Err(group_is_divided());
+        }
         let [mut of_objects, mut of_tombstones, mut of_batches] = [0, 0, new.column]
             .map(|column| Progress::new(Some(ObjectNumbers { column, earlier, floor: new.floor })));
         let is_first = self.catalogs.companion(name, self.version()).is_none();

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
+use crate::name_hints::Sought;
 use crate::principal::{governing_name, space_of};
 use crate::{Author, Catalog, Catalogs, Change, Principal, Right, State, TokenId, Version};
 
@@ -205,7 +206,9 @@ impl Catalogs {
 
     /// The catalog that was called `name` at `version`, whoever may see it.
     pub fn called(&self, name: &str, version: Version) -> Option<&Catalog> {
-        self.kept().find(|catalog| catalog.is_in(version) && catalog.name_at(version) == name)
+        self.find_named((Sought::Catalog, name), |catalog| {
+            catalog.is_in(version) && catalog.name_at(version) == name
+        })
     }
 
     /// The catalogs of `version` that this state's [viewer](State::seen_by) may see.

@@ -90,7 +90,7 @@ impl Segment {
 pub struct SegmentIndex {
     /// The nodes of a tree are often half empty, and are copied when they change. So they hold only pointers.
     pub(crate) cut: OrdMap<SegmentKey, Arc<Segment>>,
-    pub(crate) tail: OrdMap<SegmentKey, Segment>,
+    pub(crate) tail: OrdMap<SegmentKey, Arc<Segment>>,
     footprints: Footprints,
 }
 
@@ -102,7 +102,7 @@ impl SegmentIndex {
             self.cut.insert(key, Arc::new(segment));
         } else {
             self.footprints.insert(key, segment.homes());
-            self.tail.insert(key, segment);
+            self.tail.insert(key, Arc::new(segment));
         }
     }
 
@@ -114,7 +114,7 @@ impl SegmentIndex {
 
     /// The segment that `key` finds.
     pub fn get(&self, key: SegmentKey) -> Option<&Segment> {
-        self.cut.get(&key).map(Arc::as_ref).or_else(|| self.tail.get(&key))
+        self.cut.get(&key).or_else(|| self.tail.get(&key)).map(Arc::as_ref)
     }
 
     /// Takes out the segment that `key` finds.
@@ -123,7 +123,7 @@ impl SegmentIndex {
             return self.cut.remove(&key).map(Arc::unwrap_or_clone);
         };
         self.footprints.remove(key, log.homes());
-        Some(log)
+        Some(Arc::unwrap_or_clone(log))
     }
 
     /// The segments that were cut for `cell` or for a cell that contains it. Between them they have
@@ -200,7 +200,7 @@ impl SegmentIndex {
 
     /// The log segments.
     pub fn tail(&self) -> impl ExactSizeIterator<Item = &Segment> {
-        self.tail.values()
+        self.tail.values().map(Arc::as_ref)
     }
 
     /// About how many rows are at home in `cell`, taking those of a larger cell to be evenly spread.
@@ -217,7 +217,7 @@ impl SegmentIndex {
         found: impl Iterator<Item = (Block, SegmentKey)>,
     ) -> impl Iterator<Item = &Segment> {
         let keys = BTreeSet::from_iter(found.map(|(_, key)| key));
-        keys.into_iter().filter_map(|key| self.tail.get(&key))
+        keys.into_iter().filter_map(|key| self.tail.get(&key).map(Arc::as_ref))
     }
 }
 

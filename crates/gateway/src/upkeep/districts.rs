@@ -196,9 +196,11 @@ impl Waiting {
             failures: 0,
             backoff: AFTER_A_FAILURE,
         };
-        let logs = state.catalogs.iter().flat_map(|catalog| catalog.segments.tail());
+        let tails = || state.catalogs.iter().map(|catalog| catalog.segments.tail());
+        let mut all = HashMap::with_capacity(tails().map(|tail| tail.len()).sum());
         let seen = |log: &Segment| self.seen.get(&log.id).copied().unwrap_or_else(|| new(log));
-        self.seen = logs.map(|log| (log.id, seen(log))).collect();
+        all.extend(tails().flatten().map(|log| (log.id, seen(log))));
+        self.seen = all;
         self.own.retain(|log| self.seen.contains_key(log));
     }
 
