@@ -152,12 +152,12 @@ struct Founding {
 }
 
 impl Foundings {
-    /// A camera that only founds objects fills either in a few seconds, and a match takes far less.
-    const MOST: usize = 1024;
-    const MOST_CELLS: usize = 1 << 19;
+    /// Ten cameras fill either in a few seconds, and a match takes far less.
+    const MOST: usize = 4096;
+    const MOST_CELLS: usize = 1 << 20;
 
     /// Older foundings are kept in no more than so many larger cells, before any is forgotten.
-    /// Those must leave most of the room to the newer ones, for a rough founding touches all its neighbours.
+    /// Those must leave half of the room to the newer ones, for a rough founding touches all its neighbours.
     const ROUGH_CELLS: usize = 128;
 
     fn note(&mut self, founding: Founding) {

@@ -805,7 +805,7 @@ fn a_neighbour_arcminutes_away_voids_an_association_only_once_its_places_are_for
     cluster.apply(rival).unwrap();
     assert_eq!(cluster.apply(near.clone()), Err(objects_changed()));
     cluster.apply(apart).unwrap();
-    for number in 0..1024 {
+    for number in 0..4096 {
         cluster.apply(association(&cluster, &[&format!("v{number}")], elsewhere)).unwrap();
     }
     assert_eq!(
