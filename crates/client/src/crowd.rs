@@ -39,11 +39,26 @@ const OTHERS_ASKED: usize = 2;
 /// later than usual tries the next gateway anyway, but never before this long.
 const SOONEST_SCOUT: Duration = Duration::from_millis(400);
 
+/// From this load on, gateways keep batches for larger groups, so some are late by design. A scout is
+/// dearer then too, for whichever gateway stores it first voids the other's whole group.
+const BUSY_PERCENT: u8 = 35;
+const SOONEST_SCOUT_WHILE_BUSY: Duration = Duration::from_millis(1500);
+
+/// What a batch's sender knows of why it might be slow.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Circumstances {
+    pub(crate) is_backlog: bool,
+    /// The most that a gateway has lately said that it is busy.
+    pub(crate) busy_percent: u8,
+}
+
 /// What a connection knows about its small batches.
 #[derive(Default)]
 pub(crate) struct Crowd {
     /// None until its first batch has been answered.
     usual: Mutex<Option<Duration>>,
+    /// When each gateway last answered a batch that was not far later than usual.
+    served: Mutex<BTreeMap<String, Instant>>,
     /// When each gateway last answered a question in time. Its lock is held while one is asked.
     cleared: tokio::sync::Mutex<BTreeMap<String, Instant>>,
 }
@@ -56,7 +71,7 @@ impl Crowd {
     /// As [`race`](skyweave_protocol::race). The `question` is one that a sound gateway answers at once.
     pub(crate) async fn race<Far: Ping + ?Sized, T, Call, Asked>(
         &self,
-        (peers, is_backlog): (Vec<Arc<Peer<Far>>>, bool),
+        (peers, Circumstances { is_backlog, busy_percent }): (Vec<Arc<Peer<Far>>>, Circumstances),
         call: impl Fn(Arc<Peer<Far>>) -> Call,
         question: impl Fn(Arc<Peer<Far>>) -> Asked,
     ) -> Result<T>
@@ -69,6 +84,8 @@ impl Crowd {
         // A scout raises the usual wait, which must not slow this batch's judging of the next gateway.
         let late = SOONEST_LATE.max(2 * self.usual());
         let late = if is_backlog { LATE_IN_A_BACKLOG } else { late.min(LATE_IN_A_BACKLOG) };
+        let soonest_scout =
+            if busy_percent >= BUSY_PERCENT { SOONEST_SCOUT_WHILE_BUSY } else { SOONEST_SCOUT };
         let overdue = |peer| {
             let place = place_of(peer);
             async move {
@@ -76,7 +93,7 @@ impl Crowd {
                     biased;
                     () = until_shunned(&all[place]) => {}
                     () = self.until_at_fault(&all[place..], late, question) => all[place].shun(),
-                    () = self.until_it_scouts(), if place == 0 && !is_backlog => {}
+                    () = self.until_it_scouts(soonest_scout), if place == 0 && !is_backlog => {}
                 }
             }
         };
@@ -90,6 +107,9 @@ impl Crowd {
             answer.map(|answer| (answer, peer, asked.elapsed()))
         };
         let (answer, winner, took) = race_unwatched(peers.clone(), overdue, attempt).await?;
+        if took < soonest_scout.max(TIMES_THE_USUAL * self.usual()) {
+            self.served.lock().insert(winner.address().to_owned(), Instant::now());
+        }
         if began.elapsed() > SOONEST_LATE.max(TIMES_THE_USUAL * took) {
             all[..place_of(winner)].iter().for_each(Peer::shun);
         }
@@ -101,7 +121,8 @@ impl Crowd {
         Ok(answer)
     }
 
-    /// Ends once the first of `peers` is found to lag behind the next. It is first asked when the batch is `late`.
+    /// Ends once the first of `peers` is found to lag behind the next. It is first asked when the batch
+    /// is `late`, and it has answered no other batch for as long.
     async fn until_at_fault<Far: Ping + ?Sized, Asked: Future<Output = Result<()>>>(
         &self,
         peers: &[Arc<Peer<Far>>],
@@ -111,9 +132,15 @@ impl Crowd {
         let (began, own, mut waited) = (Instant::now(), &peers[0], late);
         loop {
             sleep_until(began + waited).await;
+            let served = || self.served.lock().get(own.address()).copied();
+            while let Some(due) = served().map(|at| at + late).filter(|&due| due > Instant::now()) {
+                sleep_until(due).await;
+            }
+            let last_served = served();
             let mut cleared = self.cleared.lock().await;
             if cleared.get(own.address()).is_none_or(|at| *at < began + waited / 2) {
-                if lags(peers, waited / PART_FOR_AN_ANSWER, &question).await {
+                let time = waited / PART_FOR_AN_ANSWER;
+                if lags(peers, time, &question).await && served() == last_served {
                     return;
                 }
                 cleared.insert(own.address().to_owned(), Instant::now());
@@ -124,10 +151,10 @@ impl Crowd {
 
     /// Ends once this batch is far later than usual. Its wait is then taken for usual, so that the
     /// connection's other batches stay where they are unless the gateway is shunned.
-    async fn until_it_scouts(&self) {
+    async fn until_it_scouts(&self, soonest: Duration) {
         let began = Instant::now();
         loop {
-            let due = began + SOONEST_SCOUT.max(TIMES_THE_USUAL * self.usual());
+            let due = began + soonest.max(TIMES_THE_USUAL * self.usual());
             if due <= Instant::now() {
                 return *self.usual.lock() = Some(began.elapsed());
             }
@@ -217,7 +244,7 @@ mod tests {
         }
     }
 
-    /// Sends four batches at once on a new connection. Gives the longest wait, whether all were
+    /// Sends four batches at once on a new connection that knows the gateways to be busy. Gives the longest wait, whether all were
     /// answered, and how many batches and how many other calls the gateways got.
     async fn send(takes_ms: [[u64; 2]; 3], is_backlog: bool) -> (u128, bool, [u64; 2]) {
         let peer = |(name, takes_ms)| Peer::new(name, Gateway(takes_ms, Default::default()).into());
@@ -225,7 +252,8 @@ mod tests {
         let serve =
             |kind| move |peer: Arc<Peer<Gateway>>| async move { peer.far.serve(kind).await };
         let (crowd, began) = (Crowd::default(), Instant::now());
-        let batch = |_| crowd.race((peers.clone(), is_backlog), serve(0), serve(1));
+        let circumstances = Circumstances { is_backlog, busy_percent: 70 };
+        let batch = |_| crowd.race((peers.clone(), circumstances), serve(0), serve(1));
         let are_answered = join_all((0..4).map(batch)).await.iter().all(Result::is_ok);
         let count = |kind: usize| peers.iter().map(|peer| peer.far.1[kind].load(Relaxed)).sum();
         (began.elapsed().as_millis(), are_answered, [0, 1].map(count))
@@ -266,10 +294,38 @@ mod tests {
                 sleep(Duration::from_millis(takes_ms)).map(Ok)
             };
             let began = Instant::now();
-            crowd.race((peers.clone(), false), call, |_| ready(Ok(()))).await.unwrap();
+            crowd
+                .race((peers.clone(), Circumstances::default()), call, |_| ready(Ok(())))
+                .await
+                .unwrap();
             waits_ms.push(began.elapsed().as_millis());
         }
         assert_eq!(waits_ms, [100, 500]);
+    }
+
+    /// How many batches the second gateway gets, if ten are sent 200 ms apart and the fifth takes 1.2 s.
+    async fn strays(question_ms: u64, busy_percent: u8) -> u64 {
+        let peer = |name, takes_ms| Peer::new(name, Gateway(takes_ms, Default::default()).into());
+        let (peers, crowd) =
+            (vec![peer("a", [100, question_ms]), peer("b", [100, 5])], Crowd::default());
+        let batch = async |number: u32| {
+            sleep(number * Duration::from_millis(200)).await;
+            let call = |peer: Arc<Peer<Gateway>>| async move {
+                peer.far.serve(0).await?;
+                sleep(Duration::from_millis(if number == 4 { 1100 } else { 0 })).await;
+                Ok(())
+            };
+            let question = |peer: Arc<Peer<Gateway>>| async move { peer.far.serve(1).await };
+            let circumstances = Circumstances { is_backlog: false, busy_percent };
+            crowd.race((peers.clone(), circumstances), call, question).await.unwrap();
+        };
+        join_all((0..10).map(batch)).await;
+        peers[1].far.1[0].load(Relaxed)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_batch_stays_with_a_busy_gateway_that_answers_others() {
+        assert_eq!([strays(5, 70).await, strays(250, 70).await, strays(5, 10).await], [0, 0, 1]);
     }
 
     #[tokio::test(start_paused = true)]

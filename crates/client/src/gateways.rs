@@ -8,7 +8,7 @@ use futures::TryFutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use skyweave_error::{Result, invalid};
-use skyweave_protocol::{Backoff, Patience, Peer, Service};
+use skyweave_protocol::{Backoff, Patience, Peer, Service, is_turned_away};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::patch::Patch;
@@ -86,7 +86,7 @@ impl Gateways {
             let first = patch.first_of(self.all().iter().map(|gateway| gateway.address()));
             order.sort_by_cached_key(|gateway| {
                 let rank = (gateway.address() != first).then(|| patch.rank_of(gateway.address()));
-                (gateway.is_suspect(Patience::SHORT), rank)
+                (gateway.is_suspect(Patience::SHORT), patch.avoids(gateway.address()), rank)
             });
         }
         order
@@ -114,7 +114,7 @@ impl Gateways {
     }
 
     /// The same, beginning with the gateway of a `patch`. A call that has a `turn` may lose it when it
-    /// is refused, and then waits for another.
+    /// is refused, and then waits for another. One that is turned away ends, for its patch has moved.
     pub(crate) async fn call_for<T, Call: Future<Output = Result<T>>>(
         &self,
         patch: Option<Patch>,
@@ -151,13 +151,13 @@ impl Gateways {
             order[..answering].rotate_left(refused % answering.max(1));
             let question = |gateway: GatewayPeer| gateway.far.clone().now().map_ok(drop);
             let raced = match urgency.crowd.filter(|_| order.len() > 1) {
-                Some((crowd, is_backlog)) => {
-                    crowd.race((order, is_backlog), attempt, question).await
+                Some((crowd, circumstances)) => {
+                    crowd.race((order, circumstances), attempt, question).await
                 }
                 None => urgency.race(order, attempt).await,
             };
             let error = match raced {
-                Err(error) if error.may_pass() => error,
+                Err(error) if error.may_pass() && !is_turned_away(&error) => error,
                 result => return result,
             };
             let pause = if error.is_overload() {

@@ -9,7 +9,7 @@ use std::iter::once;
 use arrow::array::{AsArray, Float64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type};
-use skyweave_protocol::{AddressMark, Hints};
+use skyweave_protocol::Hints;
 use skyweave_sky::{Cell, Position};
 use skyweave_store::batch_bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -23,17 +23,20 @@ const WIDTH_DEG: f64 = 0.92;
 /// With fewer gateways, patches are twice as wide. Each would otherwise get several that lie apart.
 const FEWEST_GATEWAYS_FOR_THAT: u64 = 8;
 
+/// So many gateways may turn a patch away, and the next must take it.
+const MOST_AVOIDED: usize = 2;
+
 /// The part of the sky that a small batch is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Patch {
     pub(crate) cell: Cell,
-    /// The gateway that its own has [passed it to](crate::detours).
-    pub(crate) detour: Option<AddressMark>,
+    /// The marks of the gateways that have [turned it away](crate::detours).
+    avoided: [Option<u64>; MOST_AVOIDED],
 }
 
-/// What senders call the gateway at `address` when they speak of it to another.
-pub(crate) fn mark_of(address: &str) -> AddressMark {
-    AddressMark(xxh3_64_with_seed(address.as_bytes(), 0))
+/// A number that stands for the gateway at `address`.
+pub(crate) fn mark_of(address: &str) -> u64 {
+    xxh3_64_with_seed(address.as_bytes(), 0)
 }
 
 /// What a gateway is told of `input` before it reads a row. It has a patch only if it is small, is no
@@ -80,9 +83,20 @@ fn middle_of(rows: &RecordBatch, columns: &[usize]) -> Option<Position> {
 }
 
 impl Patch {
-    #[cfg(test)]
     pub(crate) fn at(cell: Cell) -> Self {
-        Self { cell, detour: None }
+        Self { cell, avoided: [None; MOST_AVOIDED] }
+    }
+
+    /// Whether the gateway at `address` has turned it away.
+    pub(crate) fn avoids(self, address: &str) -> bool {
+        self.avoided.iter().flatten().any(|&mark| mark == mark_of(address))
+    }
+
+    /// The same once that gateway has turned it away, unless it has already, or too many have.
+    pub(crate) fn without(mut self, address: &str) -> Option<Self> {
+        let free = self.avoided.iter().position(Option::is_none);
+        self.avoided[free.filter(|_| !self.avoids(address))?] = Some(mark_of(address));
+        Some(self)
     }
 
     /// The gateway to try first, of those at these `addresses`. Senders agree on it without a word.
@@ -91,11 +105,6 @@ impl Patch {
     /// A visit waits for its fullest gateway, which a hash would often give several of its patches.
     pub(crate) fn first_of<'a>(self, addresses: impl Iterator<Item = &'a str>) -> &'a str {
         let mut addresses = Vec::from_iter(addresses);
-        if let Some(detour) = self.detour
-            && let Some(address) = addresses.iter().find(|address| mark_of(address) == detour)
-        {
-            return address;
-        }
         addresses.sort_unstable();
         let count = addresses.len() as u64;
         let order = ORDER - u8::from(count < FEWEST_GATEWAYS_FOR_THAT);

@@ -17,7 +17,7 @@ use skyweave_protocol::{Patience, Peer, Ping, race_until};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use crate::crowd::Crowd;
+use crate::crowd::{Circumstances, Crowd};
 
 /// A call is late once it has taken this many times as long as usual, but never before this long.
 pub(crate) const TIMES_THE_USUAL: u32 = 4;
@@ -44,8 +44,8 @@ pub(crate) struct Urgency<'a> {
     scouting: Option<&'a Scouting>,
     /// How many times as long as the smallest of its kind the call may take.
     size: u32,
-    /// If this is set, it decides in place of all that. It comes with whether the batch is in a backlog.
-    pub(crate) crowd: Option<(&'a Crowd, bool)>,
+    /// If this is set, it decides in place of all that.
+    pub(crate) crowd: Option<(&'a Crowd, Circumstances)>,
 }
 
 impl From<Patience> for Urgency<'_> {
@@ -72,8 +72,8 @@ impl Scouting {
 
 impl<'a> Urgency<'a> {
     /// For one of a camera's small batches.
-    pub(crate) fn in_a_crowd(crowd: &'a Crowd, is_backlog: bool) -> Self {
-        Self { crowd: Some((crowd, is_backlog)), ..Patience::BRIEF.into() }
+    pub(crate) fn in_a_crowd(crowd: &'a Crowd, circumstances: Circumstances) -> Self {
+        Self { crowd: Some((crowd, circumstances)), ..Patience::BRIEF.into() }
     }
 
     /// As [`race`](skyweave_protocol::race), but a call that is late may move on too.

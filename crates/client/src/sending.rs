@@ -7,7 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Acknowledgement, Ingest, Moment, Receipt, Remainder, Rows, Service};
+use skyweave_protocol::{
+    Acknowledgement, Hints, Ingest, Moment, Receipt, Remainder, Rows, Service,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Doubt;
@@ -55,8 +57,14 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
 
     /// Makes an attempt, and another if the gateway only wants a later version. That gateway has just
     /// been seen to work, and the next may not.
-    pub(crate) async fn try_at(&self, gateway: GatewayPeer) -> Result<Result<Receipt>> {
-        match self.attempt(gateway.clone()).await {
+    /// It may turn the batch away if it is told how busy the others are.
+    pub(crate) async fn try_at(
+        &self,
+        gateway: GatewayPeer,
+        others_busy_percent: Option<u8>,
+    ) -> Result<Result<Receipt>> {
+        let hints = Hints { others_busy_percent, ..self.ingest.hints };
+        match self.attempt_with(gateway.clone(), hints).await {
             Err(error) if error.is_outdated() && self.as_of().is_none() => {
                 Box::pin(self.attempt(gateway)).await
             }
@@ -66,6 +74,10 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
 
     /// Makes one attempt. An inner error is one that no further attempt could overcome.
     pub(crate) async fn attempt(&self, gateway: GatewayPeer) -> Result<Result<Receipt>> {
+        self.attempt_with(gateway, self.ingest.hints).await
+    }
+
+    async fn attempt_with(&self, gateway: GatewayPeer, hints: Hints) -> Result<Result<Receipt>> {
         let Self { doubt, as_of, .. } = self;
         let (gateway, under_way) = (gateway.far.clone(), self.under_way.clone());
         if as_of.lock().is_none() {
@@ -77,6 +89,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
             as_of: known.version,
             era: known.era,
             waited: self.began.elapsed(),
+            hints,
             ..self.ingest.clone()
         };
         ingest.call.iter().for_each(|&call| doubt.note_call(call, known));
@@ -212,7 +225,7 @@ mod tests {
         store.clone().change(Change::Drop("stars".into()), before).await.unwrap();
         let (ingest, doubt) = (Ingest::new("stars", "b"), Doubt::default());
         let sending = Sending::new(&ingest, &doubt, star, None, Some(before), Instant::now());
-        let sent = sending.try_at(Peer::<dyn Service>::new("only", store)).await;
+        let sent = sending.try_at(Peer::<dyn Service>::new("only", store), None).await;
         assert_eq!(sent.flatten().map(|receipt| receipt.rows), Ok(1));
     }
 
@@ -224,11 +237,11 @@ mod tests {
         let stored = store.clone().ingest(ingest.clone(), star()).await.unwrap().receipt.version;
         let (gateway, doubt) = (Peer::<dyn Service>::new("only", store.clone()), Doubt::default());
         let sending = Sending::new(&ingest, &doubt, star, None, None, Instant::now());
-        assert!(sending.try_at(gateway.clone()).await.flatten().is_ok());
+        assert!(sending.try_at(gateway.clone(), None).await.flatten().is_ok());
         store.clone().change(Change::Drop("stars".into()), stored.into()).await.unwrap();
 
         // This stands for a scout that was sent while the first attempt's pairs were on their way.
-        assert!(sending.try_at(gateway).await.is_ok_and(|outcome| outcome.is_err()));
+        assert!(sending.try_at(gateway, None).await.is_ok_and(|outcome| outcome.is_err()));
         assert_eq!(doubt.acknowledged().map(|receipt| receipt.version), Some(stored));
         assert!(store.catalogs().await.unwrap().is_empty());
     }

@@ -13,12 +13,13 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{CallOutcome, Change, Version};
 use skyweave_protocol::{
     Field, Ingest, MOST_ROWS_OF_A_VISIT, Moment, Patience, Peer, Receipt, Recipient, Rows, Service,
+    is_turned_away,
 };
 use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Courier;
-use crate::crowd::Crowd;
+use crate::crowd::{Circumstances, Crowd};
 use crate::detours::Detours;
 use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, Persistence};
@@ -229,16 +230,16 @@ impl Session {
             None => None,
         };
         persistence.in_all = persistence.in_all.saturating_sub(began.elapsed());
-        let (patch, alternative) =
-            ingest.hints.patch.map(|cell| self.detours.patch_at(cell)).unzip();
-        ingest.hints.alternative = alternative.flatten();
+        let patch = ingest.hints.patch;
         // Another gateway would store it apart from its neighbours, so it had better wait for its own.
         ingest.hints.may_wait = patch.map(|_| persistence.in_all / 2);
         let ingest = &ingest;
         let urgency = match row_count {
             _ if staged.is_some() => self.handovers.of(Patience::SHORT, 1),
             _ if patch.is_some() || ingest.hints.is_backlog => {
-                Urgency::in_a_crowd(&self.crowd, ingest.hints.is_backlog)
+                let busy_percent = self.detours.highest_busy_percent();
+                let is_backlog = ingest.hints.is_backlog;
+                Urgency::in_a_crowd(&self.crowd, Circumstances { is_backlog, busy_percent })
             }
             Some(rows @ ..=MOST_ROWS_OF_A_VISIT) if ingest.part.is_none() => {
                 self.relays.of(Patience::BRIEF, 1 + (rows / ROWS_THAT_DOUBLE_A_RELAY) as u32)
@@ -257,19 +258,28 @@ impl Session {
             turn.iter().for_each(|turn| turn.note(ended));
         };
         let attempt = |gateway: GatewayPeer| {
-            sending.try_at(gateway.clone()).inspect(note).inspect(move |sent| {
-                if let (Some(patch), Ok(Ok(Receipt { steering: Some(steering), .. }))) =
-                    (patch, sent)
-                {
-                    self.detours.heed(patch, gateway.address(), *steering);
+            let offer = patch.and_then(|cell| self.detours.offer(cell, gateway.address()));
+            sending.try_at(gateway.clone(), offer).inspect(move |sent| match (sent, patch) {
+                (Err(error), Some(cell)) if is_turned_away(error) => {
+                    self.detours.note_turned_away(cell, gateway.address());
                 }
+                (Ok(Ok(Receipt { steering: Some(steering), .. })), _) => {
+                    self.detours.heed(gateway.address(), *steering);
+                    note(sent);
+                }
+                _ => note(sent),
             })
         };
-        let sent = self
-            .gateways
-            .call_for(patch, turn.as_ref(), urgency, persistence, attempt)
-            .await
-            .flatten();
+        let sent = loop {
+            let (patch, since) = (patch.map(|cell| self.detours.patch_at(cell)), Instant::now());
+            let sent = self.gateways.call_for(patch, turn.as_ref(), urgency, persistence, attempt);
+            match sent.await {
+                // Only two gateways may do that, and each only once.
+                Err(error) if is_turned_away(&error) => {}
+                sent => break sent.flatten(),
+            }
+            persistence.in_all = persistence.in_all.saturating_sub(since.elapsed());
+        };
         // Versions go back only if an older back-up was restored. What was heard before is then void.
         if sending.as_of().zip(as_of).is_some_and(|(now, then)| now.version < then.version) {
             *self.heard.lock() = sending.as_of();

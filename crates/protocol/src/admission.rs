@@ -47,9 +47,9 @@ pub struct Hints {
     pub is_backlog: bool,
     /// How long it would rather wait at this gateway than be refused. Without this, that is brief.
     pub may_wait: Option<Duration>,
-    /// Where its patch could go instead, if this gateway is far busier.
+    /// How busy its sender's other gateways are on average. Without this, it is never [turned away](crate::turned_away).
     #[serde(default)]
-    pub alternative: Option<crate::Alternative>,
+    pub others_busy_percent: Option<u8>,
     /// How many batches of a backlog its connection keeps under way, or 0 if that is not known.
     #[serde(default)]
     pub window: u16,

@@ -71,6 +71,6 @@ pub use service::{
     MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows, Run, Save, Service, Want, Withdraws,
 };
 pub use skyweave_ledger::{Principal, Right, TokenId, check_user_name};
-pub use steering::{AddressMark, Alternative, Steering, TIME_TO_MOVE_A_PATCH};
+pub use steering::{LIFE_OF_A_DETOUR, Steering, is_turned_away, turned_away};
 pub use timings::{Stopwatch, Timings};
 pub use user::User;

@@ -11,8 +11,8 @@
 //!
 //! A group has the items of one field, for the nodes of every field in it would have to read it.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,12 +20,18 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use skyweave_protocol::{Field, Priority};
+use skyweave_sky::Cell;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 /// With none, one, two, or more groups under way that it has a field in common with, the next leaves
 /// this long after the last one did. So a group that is stuck holds up others only briefly.
 const GAPS_MS: [u64; 4] = [0, 25, 100, 400];
+
+/// Groups that find objects in one patch take turns. So a later visit's items gain nothing by leaving
+/// while an earlier one's are under way, and wait to leave with those that come meanwhile. If there
+/// are none, one, or more such groups, they wait at most this long after the last one left.
+const GAPS_IN_A_PATCH_MS: [u64; 3] = [0, 400, 1000];
 
 /// With so many groups under way in all, the next leaves only after the longest gap.
 const MOST_UNDER_WAY: usize = 6;
@@ -68,6 +74,8 @@ pub(crate) struct Gathering<Kind, Item>(Arc<Mutex<Kinds<Kind, Item>>>);
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Traits {
     pub(crate) field: Option<Field>,
+    /// Its patch, if it must wait for earlier visits to that.
+    pub(crate) patch: Option<Cell>,
     pub(crate) bytes: usize,
     pub(crate) is_backlog: bool,
     /// How long it may be kept for others, even if none are coming just now.
@@ -105,16 +113,18 @@ struct Queue<Item> {
 /// Items of one field that are to leave together.
 struct Lot<Item> {
     field: Option<Field>,
+    patches: BTreeSet<Cell>,
     items: Vec<Item>,
     bytes: usize,
     first_came: Instant,
     last_came: Instant,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 struct Departure {
     /// None if it has several.
     field: Option<Field>,
+    patches: BTreeSet<Cell>,
     items: usize,
     at: Instant,
 }
@@ -219,16 +229,24 @@ impl<Item> Queue<Item> {
         Self { lots, under_way, present, crowd, is_backlog, linger, news }
     }
 
-    fn push(&mut self, item: Item, Traits { field, bytes, is_backlog, linger }: Traits) {
+    fn push(&mut self, item: Item, Traits { field, patch, bytes, is_backlog, linger }: Traits) {
         let (now, open) = (Instant::now(), |lot: &Lot<_>| lot.field == field && !lot.is_full());
         let at = self.lots.iter().position(open).unwrap_or_else(|| {
-            let items = Vec::new();
-            self.lots.push(Lot { field, items, bytes: 0, first_came: now, last_came: now });
+            let (patches, items) = Default::default();
+            self.lots.push(Lot {
+                field,
+                patches,
+                items,
+                bytes: 0,
+                first_came: now,
+                last_came: now,
+            });
             self.lots.len() - 1
         });
         let lot = &mut self.lots[at];
         let could_linger = lot.may_linger();
         lot.items.push(item);
+        lot.patches.extend(patch);
         (lot.bytes, lot.last_came) = (lot.bytes + bytes, now);
         (self.present, self.is_backlog, self.linger) = (self.present + 1, is_backlog, linger);
         let present = Crowd::of(self.present);
@@ -275,6 +293,7 @@ impl<Item> Queue<Item> {
             [
                 has_room,
                 self.end_of_gap(field, times),
+                self.end_of_gap_in_patches(lot),
                 lot.may_linger().then(|| lot.first_came + linger),
             ]
             .into_iter()
@@ -292,22 +311,40 @@ impl<Item> Queue<Item> {
         near().next_back().map(|last| last.at + times * gap)
     }
 
+    /// Until when `lot` waits for earlier visits to its patches. What came just after a group had left
+    /// is the rest of the same visit, from other detectors, and need not wait for it.
+    fn end_of_gap_in_patches(&self, lot: &Lot<Item>) -> Option<Instant> {
+        let is_earlier = |group: &&Departure| {
+            group.at + LONGEST_WAIT < lot.last_came && !group.patches.is_disjoint(&lot.patches)
+        };
+        let earlier = || self.under_way.iter().filter(is_earlier);
+        let gap_ms = GAPS_IN_A_PATCH_MS[earlier().count().min(GAPS_IN_A_PATCH_MS.len() - 1)];
+        earlier().next_back().map(|last| last.at + Duration::from_millis(gap_ms))
+    }
+
     /// The group that begins with this lot.
     fn take(&mut self, lot: usize) -> (Vec<Item>, Departure) {
         let mut group = self.lots.remove(lot);
         if !group.is_worth_a_group() {
             while !group.is_full()
-                && let Some(at) = self.lots.iter().position(|lot| !lot.is_worth_a_group())
+                && let Some(at) = self.lots.iter().position(|lot| self.may_come_along(lot))
             {
-                let Lot { items, bytes, .. } = self.lots.remove(at);
+                let Lot { patches, items, bytes, .. } = self.lots.remove(at);
+                group.patches.extend(patches);
                 group.items.extend(items);
                 (group.field, group.bytes) = (None, group.bytes + bytes);
             }
         }
-        let departure =
-            Departure { field: group.field, items: group.items.len(), at: Instant::now() };
-        self.under_way.push(departure);
-        (group.items, departure)
+        let Lot { field, patches, items, .. } = group;
+        let departure = Departure { field, patches, items: items.len(), at: Instant::now() };
+        self.under_way.push(departure.clone());
+        (items, departure)
+    }
+
+    /// Whether `lot` is to join another small one. If it had to wait for its turn, so would that.
+    fn may_come_along(&self, lot: &Lot<Item>) -> bool {
+        !lot.is_worth_a_group()
+            && self.end_of_gap_in_patches(lot).is_none_or(|end| end <= Instant::now())
     }
 
     fn end(&mut self, ended: Departure) {
@@ -318,7 +355,6 @@ impl<Item> Queue<Item> {
 
 #[cfg(test)]
 mod tests {
-    use skyweave_sky::Cell;
     use tokio::time::sleep;
 
     use super::*;
@@ -398,6 +434,23 @@ mod tests {
         assert!(idle.len() == 40 && busy.len() < 20, "{} and {}", idle.len(), busy.len());
         let few = || [0, 1, 2, 500].map(|time_ms| (time_ms, 0)).into_iter();
         assert_eq!(lingering_groups(300, 60, few()).await, groups(60, few()).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn visits_to_a_patch_wait_for_the_one_before_and_then_share_a_group() {
+        let (gathering, began) = (Gathering::default(), Instant::now());
+        let left = Arc::new(Mutex::new(Vec::new()));
+        for (time_ms, patch) in [(0, 1), (30, 1), (150, 1), (250, 1), (2000, 1), (2100, 2)] {
+            tokio::time::sleep_until(began + Duration::from_millis(time_ms)).await;
+            let (left, patch) = (left.clone(), Cell::new(6, patch).ok());
+            gathering.join((), (), Traits { patch, ..Traits::default() }, move |group| {
+                left.lock().push((began.elapsed().as_millis() / 10, group.len()));
+                sleep(Duration::from_millis(300))
+            });
+        }
+        sleep(Duration::from_secs(20)).await;
+        // The second item is the rest of the first visit, and the last is of another patch.
+        assert_eq!(*left.lock(), [(0, 1), (3, 1), (33, 2), (200, 1), (210, 1)]);
     }
 
     #[tokio::test(start_paused = true)]

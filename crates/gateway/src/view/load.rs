@@ -84,6 +84,11 @@ impl View {
         self.load.linger(self.load(), backlogs)
     }
 
+    /// The [load](Self::load) as senders are told it.
+    pub(crate) fn busy_percent(&self) -> u8 {
+        (100.0 * self.load()).round() as u8
+    }
+
     /// The part of the time for which the threads have lately been awake. A simulation has no load.
     pub(crate) fn load(&self) -> f64 {
         self.load.share(|| {

@@ -154,6 +154,7 @@ impl Writer {
         let (writer, terms) =
             (self.clone(), Arc::new(Terms { catalog: catalog.clone(), target, layout }));
         let bits = asked.clone().map(|it| (it.radius.angle().arcsec().to_bits(), it.options));
+        let asked_for_objects = asked.is_some();
         let run = move |members| writer.clone().run_group(terms.clone(), asked.clone(), members);
         if let Some((created, shape)) = kept {
             let is_urgent = batch.ingest.hints.priority() == Priority::High;
@@ -162,7 +163,8 @@ impl Writer {
             let (field, bytes) = (Some(Field::of(footprint[0])), *bytes);
             let user = batch.ingest.author.as_ref().map_or("", |author| &author.user);
             let linger = self.view.linger(self.admission.backlogs(user));
-            let traits = Traits { field, bytes, is_backlog: !is_urgent, linger };
+            let patch = batch.ingest.hints.patch.filter(|_| asked_for_objects);
+            let traits = Traits { field, patch, bytes, is_backlog: !is_urgent, linger };
             self.groups.join(kind, member, traits, run);
         } else {
             Priority::current().runtime().spawn(run(vec![member]));

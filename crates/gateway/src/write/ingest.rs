@@ -5,7 +5,7 @@ use std::sync::Arc;
 use skyweave_batch::needs_latest_columns;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Fingerprint, columns_changed, conflict, is_companion};
-use skyweave_protocol::{Acknowledgement, Ingest, Rows, Stopwatch, Withdraws};
+use skyweave_protocol::{Acknowledgement, Ingest, Rows, Steering, Stopwatch, Withdraws};
 use skyweave_runtime::turns::Asker;
 
 use super::Writer;
@@ -26,12 +26,14 @@ impl Writer {
         ingest: &Ingest,
         rows: Rows,
     ) -> Result<Acknowledgement> {
+        let user = ingest.author.as_ref().map(|author| author.user.clone());
+        self.relief.check(user, ingest.hints, self.view.busy_percent())?;
         let mut arrival = self.arrive(ingest).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await;
         let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal))?;
         let mut acknowledgement = self.receipts.acknowledge(ingest, stored, &[], arrival).await?;
-        let user = ingest.author.as_ref().map(|author| author.user.clone());
-        acknowledgement.receipt.steering = self.relief.steer(user, ingest.hints, self.view.load());
+        let steering = |_| Steering { busy_percent: self.view.busy_percent() };
+        acknowledgement.receipt.steering = ingest.hints.patch.map(steering);
         Ok(acknowledgement)
     }
 

@@ -1,24 +1,36 @@
-//! Giving patches of sky away while this gateway is far busier than another.
+//! Turning patches of sky away while this gateway is far busier than the others.
 //!
 //! Senders deal patches out evenly, but processors differ, and so do the patches that fall to each
-//! gateway. A visit waits for the fullest. This is the gateway's half of the [`Steering`].
+//! gateway. A visit waits for the fullest. A patch is best turned away with its first batch, for
+//! nothing of it is under way here yet. This is the gateway's half of the [steering](skyweave_protocol::Steering).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use skyweave_protocol::{AddressMark, Alternative, Hints, Steering, TIME_TO_MOVE_A_PATCH};
+use skyweave_error::Result;
+use skyweave_protocol::{Hints, turned_away};
 use skyweave_sky::Cell;
 use tokio::time::Instant;
 
-/// At most one patch is given away in this time, so that the load can show what that has done.
-const PERIOD: Duration = Duration::from_millis(200);
+/// A new patch is turned away if the gateway is so busy, and busier by so much than the others.
+/// Below that, bursts seldom meet, and nothing is worth moving.
+const FOR_A_NEW_PATCH: Excess = Excess { busy_percent: 40, difference_percent: 15 };
 
-/// Below this, bursts seldom meet, and nothing is worth moving.
-const LEAST_BUSY_PERCENT: u8 = 70;
+/// One that has been taken costs more to move, because for a moment two gateways have batches of it.
+const FOR_AN_OLD_PATCH: Excess = Excess { busy_percent: 75, difference_percent: 25 };
 
-/// A patch can take about this much of a small machine, so a smaller difference would only change sides.
-const LEAST_DIFFERENCE_PERCENT: u8 = 25;
+/// Such a patch stays for at least this long, and is new again once none of its batches has come for as long.
+const STAY: Duration = Duration::from_secs(2);
+
+/// It goes only if no other has gone for this long, so that the load can show what that has done.
+const PERIOD: Duration = Duration::from_millis(500);
+
+struct Excess {
+    busy_percent: u8,
+    difference_percent: u8,
+}
 
 /// One user's senders decide nothing for another's.
 type UsersPatch = (Option<Arc<str>>, Cell);
@@ -28,85 +40,107 @@ pub(super) struct Relief(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The patch of the latest batch, and when one of another patch last came.
-    latest: Option<UsersPatch>,
-    had_several: Option<Instant>,
-    given: Vec<(UsersPatch, AddressMark, Instant)>,
+    patches: BTreeMap<UsersPatch, Decision>,
+    last_tidied: Option<Instant>,
+    last_turned_away: Option<Instant>,
+}
+
+/// What all the senders of a patch are told.
+#[derive(Clone, Copy)]
+struct Decision {
+    is_taken: bool,
+    made: Instant,
+    last_used: Instant,
 }
 
 impl Relief {
-    /// What to tell the sender of a batch with these `hints`, if the gateway has this `load`.
-    pub(super) fn steer(
+    /// Refuses a batch with these `hints` if its patch is to go to another gateway, and its sender allows that.
+    pub(super) fn check(
         &self,
         user: Option<Arc<str>>,
         hints: Hints,
-        load: f64,
-    ) -> Option<Steering> {
-        let (patch, busy_percent) = ((user, hints.patch?), (100.0 * load).round() as u8);
-        let is_better = |other: &Alternative| {
-            busy_percent >= LEAST_BUSY_PERCENT
-                && busy_percent.saturating_sub(other.busy_percent) >= LEAST_DIFFERENCE_PERCENT
+        busy_percent: u8,
+    ) -> Result<()> {
+        let Some(patch) = hints.patch else { return Ok(()) };
+        let has = |excess: Excess| {
+            hints.others_busy_percent.is_some_and(|others| {
+                busy_percent >= excess.busy_percent
+                    && busy_percent.saturating_sub(others) >= excess.difference_percent
+            })
         };
-        let better = hints.alternative.filter(is_better).map(|other| other.gateway);
-        Some(Steering { busy_percent, detour: self.0.lock().detour_of(patch, better) })
+        let is_taken = self.0.lock().takes((user, patch), has);
+        if is_taken || hints.others_busy_percent.is_none() { Ok(()) } else { Err(turned_away()) }
     }
 }
 
 impl State {
-    fn detour_of(&mut self, patch: UsersPatch, better: Option<AddressMark>) -> Option<AddressMark> {
+    fn takes(&mut self, patch: UsersPatch, has: impl Fn(Excess) -> bool) -> bool {
         let now = Instant::now();
-        self.given.retain(|&(.., at)| now - at < TIME_TO_MOVE_A_PATCH);
-        if let Some(&(_, gateway, _)) = self.given.iter().find(|(given, ..)| *given == patch) {
-            return Some(gateway);
+        let is_in_use = |decision: &Decision| now - decision.last_used < STAY;
+        if self.last_tidied.is_none_or(|at| now - at >= STAY) {
+            self.patches.retain(|_, decision| is_in_use(decision));
+            self.last_tidied = Some(now);
         }
-        if self.latest.replace(patch.clone()).is_some_and(|before| before != patch) {
-            self.had_several = Some(now);
-        }
+        let before = self.patches.get(&patch).copied().filter(is_in_use);
         // A patch that fills a gateway by itself would fill the next one too.
-        self.had_several.filter(|&at| now - at < TIME_TO_MOVE_A_PATCH)?;
-        let better =
-            better.filter(|_| self.given.last().is_none_or(|&(.., at)| now - at >= PERIOD))?;
-        metrics::counter!("skyweave_patches_given_away_total").increment(1);
-        self.given.push((patch, better, now));
-        Some(better)
+        let has_several =
+            || self.patches.values().filter(|it| it.is_taken && is_in_use(it)).nth(1).is_some();
+        let is_taken = match before {
+            None => !has(FOR_A_NEW_PATCH),
+            Some(Decision { is_taken, made, .. }) => {
+                let may_go =
+                    now - made >= STAY && self.last_turned_away.is_none_or(|at| now - at >= PERIOD);
+                is_taken && !(may_go && has(FOR_AN_OLD_PATCH) && has_several())
+            }
+        };
+        let standing = before.filter(|before| before.is_taken == is_taken);
+        if standing.is_none() && !is_taken {
+            metrics::counter!("skyweave_patches_given_away_total").increment(1);
+            self.last_turned_away = Some(now);
+        }
+        let made = standing.map_or(now, |it| it.made);
+        self.patches.insert(patch, Decision { is_taken, made, last_used: now });
+        is_taken
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::advance;
+
     use super::*;
 
-    /// What each of `batches` is told. Each has a user, a patch, and another gateway's mark and load.
-    fn detours(busy_percent: u8, batches: &[(&str, u64, u64, u8)]) -> Vec<Option<u64>> {
-        let relief = Relief::default();
-        let steer = |&(user, patch, other, load): &(&str, u64, u64, u8)| {
-            let alternative = Some(Alternative { gateway: AddressMark(other), busy_percent: load });
-            let hints = Hints { patch: Cell::new(6, patch).ok(), alternative, ..Hints::default() };
-            let steering =
-                relief.steer(Some(user.into()), hints, f64::from(busy_percent) / 100.0).unwrap();
-            assert_eq!(steering.busy_percent, busy_percent);
-            steering.detour.map(|AddressMark(mark)| mark)
-        };
-        batches.iter().map(steer).collect()
+    /// Whether a batch of this user and patch is taken, if the gateway and the others are so busy.
+    fn takes(relief: &Relief, (user, patch): (&str, u64), busy: u8, others: Option<u8>) -> bool {
+        let patch = Cell::new(6, patch).ok();
+        let hints = Hints { patch, others_busy_percent: others, ..Hints::default() };
+        relief.check(Some(user.into()), hints, busy).is_ok()
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_busy_gateway_sends_all_of_one_patch_to_one_place_and_keeps_the_rest() {
-        let batches = [
-            ("ada", 1, 7, 20),
-            ("ada", 2, 7, 20),
-            ("ada", 2, 8, 99),
-            ("ada", 3, 7, 20),
-            ("vera", 2, 7, 20),
-        ];
-        assert_eq!(detours(90, &batches), [None, Some(7), Some(7), None, None]);
+    async fn all_the_senders_of_a_patch_are_told_what_the_first_was() {
+        let relief = &Relief::default();
+        assert!(takes(relief, ("ada", 1), 30, Some(0)));
+        assert!(takes(relief, ("ada", 1), 100, Some(0)));
+        assert!(takes(relief, ("ada", 2), 100, Some(90)));
+        assert!(!takes(relief, ("ada", 3), 70, Some(40)));
+        assert!(!takes(relief, ("ada", 3), 10, Some(90)));
+        assert!(takes(relief, ("vera", 3), 10, Some(90)));
+        // Its sender has nowhere else to go.
+        assert!(takes(relief, ("ada", 3), 100, None));
+        advance(STAY).await;
+        assert!(takes(relief, ("ada", 3), 10, Some(90)));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn nothing_moves_if_the_gateway_has_room_or_no_other_has_or_it_has_one_patch() {
-        for (busy_percent, second_patch, elsewhere) in [(60, 2, 0), (100, 2, 80), (100, 1, 0)] {
-            let batches = [1, second_patch].map(|patch| ("ada", patch, 7, elsewhere));
-            assert_eq!(detours(busy_percent, &batches), [None, None]);
+    async fn patches_that_stay_are_turned_away_one_at_a_time_except_for_the_last() {
+        let (relief, mut counts) = (&Relief::default(), Vec::new());
+        for round in 0..8 {
+            let busy = if round == 0 { 0 } else { 100 };
+            let is_taken = |&patch: &u64| takes(relief, ("ada", patch), busy, Some(20));
+            counts.push((0..3).filter(is_taken).count());
+            advance(PERIOD).await;
         }
+        assert_eq!(counts, [3, 3, 3, 3, 2, 1, 1, 1]);
     }
 }
