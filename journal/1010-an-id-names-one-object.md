@@ -48,7 +48,8 @@ The machine was overloaded, and more so for the second column, so compare within
 | alternating among a visit's detectors | 21.1 | 21.6 | 0 |
 | random | 21.7 | 27.2 | 0 |
 
-No group was settled twice. Random ids need no look-up only until the lists are full. After that every group needs one, and its cost grows with the number of objects. The guide says so.
+No group was settled twice. But those 1,800 batches do not fill the lists. With 80 visits, alternating ids still needed no look-up, and took 64 s. Random ids needed 2,197 in 3,675 groups, and took 180 s.
+That cost grows with the number of objects, and the guide warns of it. It is the price of the rule. To end it would take an index of the objects' ids that does not go by cell.
 
 ## The rest of the path
 
