@@ -48,7 +48,10 @@ class Site:
         config, log = (self.folder / f"{job}-{self._runs}.{kind}" for kind in ("toml", "log"))
         config.write_text("".join(f"{name} = {toml(it)}\n" for name, it in settings.items()))
         line, variables = [BINARY, "kafka", job, "--config", config], os.environ | {"no_proxy": "*"}
-        with log.open("w") as out, subprocess.Popen(line, stderr=out, env=variables) as process:
+        with (
+            log.open("w") as out,
+            subprocess.Popen(line, stderr=out, env=variables, start_new_session=True) as process,
+        ):
             process.log = log.read_text
             try:
                 yield process

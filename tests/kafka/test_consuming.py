@@ -2,6 +2,7 @@
 
 import math
 import shutil
+import signal
 import subprocess
 from contextlib import closing
 
@@ -10,11 +11,15 @@ import pyarrow as pa
 import pytest
 
 import skyweave
+from skyweave.kafka import settings
 from skyweave.kafka.alerts import Alerts
-from skyweave.kafka.chain import Link, PlaceLost, Witness
+from skyweave.kafka.chain import Chain, Link, PlaceLost, Witness
 from skyweave.kafka.neighbours import without_rivals
+from skyweave.kafka.repeats import Sieve
+from skyweave.kafka.storing import Storer
 from tests.kafka.conftest import ALERT, alert, alerts
 from tests.kafka.mocks import PATIENCE_SECONDS, Registry, as_file, as_registered, record
+from tests.kafka.test_settings import SOUND
 from tests.local_cluster import BINARY
 
 BAD = {"bad_messages": {"topic": "bad"}}
@@ -51,7 +56,7 @@ def test_bad_messages_go_to_their_topic_and_the_rest_go_on(site):
         "neither an Avro file": b"{}",
         "cut short": good[0][:-20],
         "cannot read the records": good[0].replace(b"\x08ZTF0", b"\x7eZTF0"),
-        "no record": as_file(ALERT),
+        "has 0 records": as_file(ALERT),
         "position is nan": as_file(ALERT, alert(100), alert(101, ra=math.nan)),
         "candid is null": as_file(ALERT, alert(102, candid=None)),
         "no id": as_file(record("other", x="int"), {"x": 1}),
@@ -143,6 +148,23 @@ def test_a_topic_that_is_made_again_is_read_from_its_beginning(site):
         site.broker.delete("in")
 
 
+def test_a_topic_that_is_made_again_under_a_running_consumer_is_too(site):
+    site.broker.create("in")
+    site.broker.send("in", alerts(range(20)))
+    # A round ends between the seek to the beginning and the first message from there.
+    with site.running("consume", wait_seconds=0.001) as process:
+        site.check_stores(process, range(20))
+        # The mock would tell a fetch that is under way that the topic has gone.
+        site.broker.set_up(False)
+        site.broker.delete("in")
+        site.broker.create("in")
+        process.send_signal(signal.SIGSTOP)
+        site.broker.set_up(True)
+        site.broker.send("in", alerts(range(20, 70)))
+        process.send_signal(signal.SIGCONT)
+        site.check_stores(process, range(70))
+
+
 def test_a_topic_that_appears_meanwhile_is_read(site):
     site.broker.create("night_1")
     site.broker.send("night_1", alerts(range(5)))
@@ -206,6 +228,25 @@ def test_a_running_consumer_notices_that_its_batches_are_gone(site):
         site.sky.drop("alerts")
         site.broker.send("in", alerts([10]))
         site.check_stores(process, range(11))
+
+
+def test_a_run_that_slept_through_a_restore_takes_back_what_its_successor_has_stored(site):
+    (path := site.folder / "own.toml").write_text(SOUND + "associate = 1")
+    own, sky = settings.of_consumer(str(path)), site.sky
+    rows = [alert(number)["candidate"] | {"kafka_offset": number} for number in range(9)]
+    rows = Alerts(pa.Table.from_pylist(rows), "candid", "ra", "dec")
+    lost, refilled = Chain("in", 0), Chain("in", 0)
+    lost.last = Link("lost", 7, 3)
+    sleeper, successor = (
+        Storer(sky, own, chain, Sieve(sky, "none"), (None, lambda _: None))
+        for chain in (lost, refilled)
+    )
+    successor.store(rows.part(0, 6))
+    sleeper.store(rows.part(3, 9))
+    assert len(site.ids()) == 12 and successor.has_rival_among([lost.last])
+    for storer in successor, sleeper:
+        storer.take_back_repeats()
+    assert site.ids() == list(range(9))
 
 
 def test_an_older_copy_is_noticed_though_it_gives_the_lost_version_again(tmp_path):

@@ -14,6 +14,7 @@ from skyweave.kafka.registry import Registry
 
 _FILE_START = b"Obj\x01"
 _MARKER = bytes(16)
+_MOST_RECORDS = 100_000
 
 
 class BadMessage(Exception):
@@ -72,8 +73,8 @@ class Unwrapper:
                 raise IndexError
             blocks += [file[at:end], _MARKER]
             at, total = end + len(marker), total + count
-        if total == 0:
-            raise BadMessage("it is an Avro file with no record in it")
+        if not 0 < total <= _MOST_RECORDS:
+            raise BadMessage(f"it has {total:,} records, and should have 1 to {_MOST_RECORDS:,}")
         return Records(self._last_heading, b"".join(blocks), total)
 
 

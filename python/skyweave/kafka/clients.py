@@ -1,6 +1,8 @@
 """Makes Kafka's clients with the settings that the promises need, and tells their errors apart."""
 
 import logging
+import math
+import time
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -13,6 +15,11 @@ _log = logging.getLogger(__package__)
 
 _Client = TypeVar("_Client")
 
+_LOG_AGAIN_SECONDS = 10.0
+_last_logged: dict[str, float] = {}
+
+# librdkafka would log a broker that is down twenty times a second. `_heed` hears of it too.
+_QUIET = {"log_level": 2}
 _CONSUMER_DEFAULTS = {
     "topic.metadata.refresh.interval.ms": 10_000,
     # By default a consumer whose queue was full would fetch nothing for a second.
@@ -59,7 +66,7 @@ def _made(kind: Callable[[Kafka], _Client], given: Kafka, musts: Kafka, hooks: K
             raise InvalidInput(f"Kafka's setting {name} may not be changed; leave it out")
     musts = {name: value for name, value in musts.items() if value is not None}
     try:
-        return kind(given | musts | hooks)
+        return kind(_QUIET | given | musts | hooks)
     except (KafkaException, TypeError, ValueError) as cause:
         said = cause.args[0].str() if isinstance(cause, KafkaException) else cause
         raise InvalidInput(f"Kafka's settings are wrong: {said}") from None
@@ -69,22 +76,20 @@ def _heed(error: KafkaError) -> None:
     """librdkafka mends a passing fault by itself. What is raised here ends the call that polls."""
     if error.fatal() or not isinstance(translated(error), Unavailable):
         raise translated(error)
+    if time.monotonic() > _last_logged.get(error.name(), -math.inf) + _LOG_AGAIN_SECONDS:
+        _last_logged[error.name()] = time.monotonic()
+        _log.warning("Kafka says: %s", error.str())
 
 
-def new_consumer(given: Kafka, on_outage: Callable[[], None] = lambda: None) -> Consumer:
+def new_consumer(given: Kafka, tells_of_ends: bool = False) -> Consumer:
     """A consumer that neither commits nor skips anything by itself."""
-
-    def heed(error: KafkaError) -> None:
-        _heed(error)
-        if error.name() == "_ALL_BROKERS_DOWN":
-            on_outage()
 
     def note_commit(error: KafkaError | None, _: object) -> None:
         if error is not None:
             _log.warning("the offsets were not committed: %s", error.str())
 
     own = {name: it for name, it in given.items() if not name.startswith(_ONLY_FOR_PRODUCERS)}
-    hooks = {"error_cb": heed, "on_commit": note_commit}
+    hooks = {"error_cb": _heed, "on_commit": note_commit, "enable.partition.eof": tells_of_ends}
     return _made(Consumer, _CONSUMER_DEFAULTS | own, _CONSUMER_MUSTS, hooks)
 
 

@@ -12,6 +12,7 @@ from skyweave import Sky
 from skyweave.kafka.bad_messages import BadMessages
 from skyweave.kafka.chain import PlaceLost, Witness, find_ends
 from skyweave.kafka.clients import new_consumer, translated
+from skyweave.kafka.landmarks import Landmarks, Place, place_of
 from skyweave.kafka.partition import Partition
 from skyweave.kafka.repeats import Sieve
 from skyweave.kafka.settings import TIMEOUT_SECONDS, Consuming
@@ -25,13 +26,11 @@ _IDLE_CHECK_SECONDS = 2.0
 _POLL_SECONDS = 0.25
 _ABSENT = ("UNKNOWN_TOPIC_OR_PART", "_UNKNOWN_TOPIC", "_UNKNOWN_PARTITION", "UNKNOWN_TOPIC_ID")
 
-_Place = tuple[str | None, int | None]
-
 
 def consume(settings: Consuming, sky: Sky, stop: threading.Event) -> None:
     """Stores the topics' alerts until it is told to `stop`, or meets a fault."""
     run = _Run(settings, sky)
-    with closing(run.consumer), ThreadPoolExecutor(_PARTITIONS_AT_ONCE) as threads:
+    with closing(run), ThreadPoolExecutor(_PARTITIONS_AT_ONCE) as threads:
         run.subscribe()
         while not stop.is_set():
             run.gather()
@@ -41,15 +40,19 @@ def consume(settings: Consuming, sky: Sky, stop: threading.Event) -> None:
 class _Run:
     def __init__(self, settings: Consuming, sky: Sky) -> None:
         self._settings, self._sky, self._bad = settings, sky, BadMessages(settings)
-        self.consumer = new_consumer(settings.kafka, self._note_outage)
         self._witness = Witness(sky, settings.catalog)
-        self._partitions: dict[_Place, Partition] = {}
-        self._arrived: dict[_Place, list[Message]] = {}
-        self._has_had_outage, self._checked = False, 0.0
+        self._consumer, self._landmarks = new_consumer(settings.kafka), Landmarks(settings.kafka)
+        self._partitions: dict[Place, Partition] = {}
+        self._arrived: dict[Place, list[Message]] = {}
+        self._checked = 0.0
+
+    def close(self) -> None:
+        self._consumer.close()
+        self._landmarks.close()
 
     def subscribe(self) -> None:
         topics = self._settings.topics
-        self.consumer.subscribe(topics, on_assign=self._take, on_revoke=self._let_go)
+        self._consumer.subscribe(topics, on_assign=self._take, on_revoke=self._let_go)
         _log.info("waiting for partitions of %s", ", ".join(topics))
 
     def gather(self) -> None:
@@ -58,15 +61,15 @@ class _Run:
         while count < _MOST_MESSAGES and size < _MOST_BYTES:
             if (seconds := deadline - time.monotonic()) <= 0:
                 break
-            if (message := self.consumer.poll(min(seconds, _POLL_SECONDS))) is None:
+            if (message := self._consumer.poll(min(seconds, _POLL_SECONDS))) is None:
                 continue
-            place = message.topic(), message.partition()
+            place = place_of(message)
             if (error := message.error()) is not None:
                 self._heed(error, place[0])
             elif place in self._arrived:
                 self._arrived[place].append(message)
             elif restart := self._partitions[place].restart_after(message):
-                self.consumer.seek(restart)
+                self._consumer.seek(restart)
             else:
                 self._arrived[place] = [message]
             count, size = count + 1, size + len(message)
@@ -76,23 +79,31 @@ class _Run:
         arrived, self._arrived = self._arrived, {}
         if not arrived and time.monotonic() < self._checked + _IDLE_CHECK_SECONDS:
             return
-        if self._has_had_outage:
-            raise PlaceLost("the brokers were out of reach, so the topics may be others")
+        self._landmarks.check(arrived)
         sieve = Sieve(self._sky, self._settings.catalog)
-        stored = threads.map(lambda at: self._partitions[at].store(arrived[at], sieve), arrived)
-        self._witness.check([link for links in stored for link in links])
+        storers = list(
+            threads.map(lambda at: self._partitions[at].store(arrived[at], sieve), arrived)
+        )
+        try:
+            fresh = self._witness.check(link for storer in storers for link in storer.stored)
+        except PlaceLost:
+            for storer in storers:
+                storer.take_back_repeats()
+            raise
+        for storer in storers:
+            if storer.has_rival_among(fresh):
+                storer.take_back_repeats()
         self._checked = time.monotonic()
         self._commit()
 
     def _commit(self) -> None:
         places = [TopicPartition(it.topic, it.number) for it in self._partitions.values()]
-        for fetched in self.consumer.position(places) if places else []:
+        for fetched in self._consumer.position(places) if places else []:
             self._partitions[fetched.topic, fetched.partition].pass_to(fetched.offset)
         if offsets := [it.to_commit() for it in self._partitions.values() if it.offset]:
-            self.consumer.commit(offsets=offsets, asynchronous=True)
+            self._consumer.commit(offsets=offsets, asynchronous=True)
 
     def _take(self, consumer: Consumer, given: list[TopicPartition]) -> None:
-        self._has_had_outage = False
         partitions = [
             Partition(self._sky, self._settings, self._bad, committed)
             for committed in (consumer.committed(given, TIMEOUT_SECONDS) if given else [])
@@ -107,11 +118,9 @@ class _Run:
 
     def _let_go(self, *_: object) -> None:
         self._partitions, self._arrived = {}, {}
+        self._landmarks.forget()
 
-    def _note_outage(self) -> None:
-        self._has_had_outage = bool(self._partitions)
-
-    def _heed(self, error: KafkaError, topic: str | None) -> None:
+    def _heed(self, error: KafkaError, topic: str) -> None:
         is_read = any(topic == partition.topic for partition in self._partitions.values())
         if is_read or error.name() not in _ABSENT:
             raise translated(error)

@@ -34,6 +34,7 @@ class Partition:
         self.hint, self._hinted_offset = self._read_note(committed)
         # The offset and the ids of the last stored message, until that has been read again.
         self._awaited: tuple[int, set[object]] | None = None
+        self._has_had_messages = False
 
     def resume(self, consumer: Consumer) -> TopicPartition:
         """Where to fetch from, once the chain is at its end."""
@@ -69,8 +70,8 @@ class Partition:
             is_same = any(ids.intersection(it.table[it.id].to_pylist()) for it in found)
         return None if is_same else self._start_over("it lacks the last stored message")
 
-    def store(self, messages: list[Message], sieve: Sieve) -> list[Link]:
-        """Deals with those `messages` that are new, and gives the batches that it has stored."""
+    def store(self, messages: list[Message], sieve: Sieve) -> Storer:
+        """Deals with those `messages` that are new, and gives what has stored them."""
         new = {at: it for it in messages if (at := it.offset() or 0) >= self.offset}
         reasons: dict[int, str] = {}
 
@@ -87,12 +88,13 @@ class Partition:
         for alerts in alerts_in(list(new.values()), self._settings, refuse):
             storer.store(alerts)
         settle(float("inf"))
-        self.offset = max(new, default=self.offset - 1) + 1
-        return storer.links
+        self.offset, self._has_had_messages = max(new, default=self.offset - 1) + 1, True
+        return storer
 
     def pass_to(self, fetched_offset: int) -> None:
         """Goes past the marks that end transactions, which have offsets but are not messages."""
-        if self._awaited is None:
+        # Until a message has come, the client may still tell of where it was before a seek.
+        if self._has_had_messages:
             self.offset = max(self.offset, fetched_offset)
 
     def to_commit(self) -> TopicPartition:

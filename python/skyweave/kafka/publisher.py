@@ -45,7 +45,7 @@ def publish(settings: Publishing, sky: Sky, stop: threading.Event) -> None:
         bookmark.save(saved := bookmark.read(partitions).in_store(sky, settings.catalog))
         _log.info("sending what came to %s after version %d", settings.catalog, saved.version)
         place, saved_at = saved, time.monotonic()
-        with closing(_Reader(settings, sky, place.version)) as reader:
+        with closing(_Reader(settings, sky, place)) as reader:
             try:
                 while not stop.is_set():
                     if (read := reader.next()) is not None:
@@ -90,8 +90,8 @@ def _removals(catalog: str, change: Change) -> Iterator[bytes]:
 class _Reader:
     """Follows the catalog on a thread of its own, and has the next few batches read meanwhile."""
 
-    def __init__(self, settings: Publishing, sky: Sky, since: int) -> None:
-        self._settings, self._sky, self._since = settings, sky, since
+    def __init__(self, settings: Publishing, sky: Sky, start: Place) -> None:
+        self._settings, self._sky, self._start = settings, sky, start
         self._ahead: queue.Queue[_Read | Exception] = queue.Queue()
         self._room = threading.Semaphore(_BATCHES_AHEAD)
         self._threads, self._is_closed = ThreadPoolExecutor(_BATCHES_AHEAD), False
@@ -125,9 +125,11 @@ class _Reader:
             self._ahead.put(failure)
 
     def _changes(self) -> Iterator[Change]:
-        catalog, since = self._settings.catalog, self._since
+        catalog, since = self._settings.catalog, self._start.version
+        # With no batch to vouch for it, the version might be that of a catalog that was dropped.
+        vouched = since if self._start.batch else None
         try:
-            changes = self._sky.follow(catalog, since or None, timeout=_LONGEST_WAIT_SECONDS)
+            changes = self._sky.follow(catalog, vouched, timeout=_LONGEST_WAIT_SECONDS)
         except NotFound:  # That version has expired, or was lost in a restore.
             changes = self._sky.follow(catalog, timeout=_LONGEST_WAIT_SECONDS)
         while not self._is_closed:

@@ -4,6 +4,7 @@ Offsets cannot tell that once a topic has been made again, or another program ha
 """
 
 import threading
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -35,17 +36,18 @@ class Sieve:
 
     def unstored(self, alerts: Alerts) -> Alerts:
         """Those that the catalog lacks."""
-        is_stored = copies_stored(self._sky, self._catalog, alerts) > 0
+        is_stored = are_stored(self._sky, self._catalog, alerts)
         return alerts.where(~is_stored) if is_stored.any() else alerts
 
 
-def copies_stored(sky: Sky, catalog: str, alerts: Alerts) -> np.ndarray:
-    """For each of the `alerts`, how many rows of the `catalog` are the same one."""
+def are_stored(sky: Sky, catalog: str, alerts: Alerts, at: int | None = None) -> np.ndarray:
+    """For each of the `alerts`, whether the `catalog` has it, now or `at` some version."""
     ids, (ra, dec) = alerts.table[alerts.id], alerts.degrees()
     places = pa.table({"id": np.arange(len(ids)), "ra": ra, "dec": dec})
-    try:
-        pairs = sky.match(places, catalog, _SAME_PLACE_ARCSEC, unit="deg", frame="icrs").to_arrow()
-    except NotFound:
-        return np.zeros(len(ids), int)
-    own, theirs = (it.cast(pa.string()) for it in (ids.take(pairs["left_id"]), pairs["right_id"]))
-    return np.bincount(pairs["left_id"].filter(pc.equal(own, theirs)).to_numpy(), None, len(ids))
+    is_stored = np.zeros(len(ids), bool)
+    with suppress(NotFound):
+        near = sky.match(places, catalog, _SAME_PLACE_ARCSEC, unit="deg", frame="icrs", at=at)
+        rows, theirs = near.to_arrow().select(["left_id", "right_id"]).columns
+        is_same = pc.equal(ids.take(rows).cast(pa.string()), theirs.cast(pa.string()))
+        is_stored[rows.filter(is_same).to_numpy()] = True
+    return is_stored

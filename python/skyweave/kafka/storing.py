@@ -9,7 +9,7 @@ from skyweave import Conflict, InvalidInput, Sky, association
 from skyweave.kafka.alerts import OFFSET, Alerts, Refuse
 from skyweave.kafka.chain import Chain, Link, PlaceLost
 from skyweave.kafka.neighbours import without_rivals
-from skyweave.kafka.repeats import Sieve
+from skyweave.kafka.repeats import Sieve, are_stored
 from skyweave.kafka.settings import Consuming
 
 
@@ -29,8 +29,7 @@ class Storer:
     ) -> None:
         self._sky, self._settings, self._chain, self._sieve = sky, settings, chain, sieve
         self._refuse, self._settle = bad
-        self._are_settings_proven = False
-        self.links: list[Link] = []
+        self.stored: dict[Link, Alerts] = {}
 
     def store(self, alerts: Alerts) -> None:
         """Stores those of the `alerts` that the catalog lacks."""
@@ -43,39 +42,69 @@ class Storer:
         for batch in without_rivals(alerts, reach[0]) if reach else [alerts]:
             self._store_what_is_taken(batch)
 
-    def _store_what_is_taken(self, alerts: Alerts) -> None:
+    def has_rival_among(self, links: list[Link]) -> bool:
+        """Whether any of these is another run's batch of the same partition."""
+        return any(it.key.startswith(self._chain.prefix) and it not in self.stored for it in links)
+
+    def take_back_repeats(self) -> None:
+        """Takes out of its own batches the alerts that an earlier version had already.
+
+        Keys keep two runs apart only within one chain. A run that was paused during a restore can
+        add to a chain that was lost, while its successor stores the same alerts. The later yields.
+        """
+        sky, catalog = self._sky, self._settings.catalog
+        for link, alerts in self.stored.items():
+            if (
+                link.is_in(sky, catalog)
+                and (repeats := are_stored(sky, catalog, alerts, link.version - 1)).any()
+            ):
+                self._ingest(alerts.where(~repeats), f"{link.key}/mended", replaces=link.key)
+
+    def _store_what_is_taken(self, alerts: Alerts, are_columns_sound: bool = False) -> None:
+        """Halves a batch that is refused, until each message that is to blame stands alone."""
         offsets = alerts.table[OFFSET].to_numpy()
         self._settle(int(offsets[-1]))
         key, catalog = self._chain.next_key(), self._settings.catalog
         try:
             self._chain.last = self._ingest(alerts, key)
-            self.links.append(self._chain.last)
+            self.stored[self._chain.last] = alerts
         except (InvalidInput, Conflict) as refusal:
             if isinstance(refusal, Conflict) and self._sky.receipt(catalog, key):
                 raise PlaceLost(f"another run has stored {key}") from None
-            self._prove_settings(alerts)
-            if len(messages := np.unique(offsets)) == 1:
-                self._refuse(int(offsets[0]), f"the store refuses it: {refusal}")
+            messages = np.unique(offsets)
+            are_columns_sound = are_columns_sound or self._are_columns_sound(alerts)
+            if len(messages) == 1 or not are_columns_sound:
+                for offset in messages.tolist():
+                    self._refuse(offset, f"the store refuses it: {refusal}")
                 return
             middle = int(np.searchsorted(offsets, messages[len(messages) // 2]))
-            self._store_what_is_taken(alerts.part(0, middle))
-            self._store_what_is_taken(alerts.part(middle, len(offsets)))
+            self._store_what_is_taken(alerts.part(0, middle), True)
+            self._store_what_is_taken(alerts.part(middle, len(offsets)), True)
 
-    def _prove_settings(self, alerts: Alerts) -> None:
-        """Raises if even a batch with no rows is refused, for then no message is to blame."""
-        if self._are_settings_proven:
-            return
-        empty = alerts.part(0, 0)
-        for own in self._sky.catalogs():
-            if own.name == self._settings.catalog and own.id and own.ra and own.dec:
-                table = own.schema.empty_table()
-                if self._settings.ingest["associate"] is not None:
-                    table = table.select([it for it in own.schema.names if it != "object_id"])
-                empty = Alerts(table, own.id, own.ra, own.dec)
+    def _are_columns_sound(self, alerts: Alerts) -> bool:
+        """Tries a batch with no rows. If even the columns of earlier alerts are refused, or there
+        have been none, then the settings are to blame and not the messages, so this raises.
+        """
+        try:
+            self._try(alerts.part(0, 0))
+        except InvalidInput:
+            own = next(
+                (it for it in self._sky.catalogs() if it.name == self._settings.catalog), None
+            )
+            if not (own and own.id and own.ra and own.dec and OFFSET in own.schema.names):
+                raise
+            given = {"object_id"} if self._settings.ingest["associate"] is not None else set()
+            table = own.schema.empty_table().select(
+                [it for it in own.schema.names if it not in given]
+            )
+            self._try(Alerts(table, own.id, own.ra, own.dec))
+            return False
+        return True
+
+    def _try(self, empty: Alerts) -> None:
         self._ingest(empty, f"kafka-trial/{uuid.uuid4().hex}")
-        self._are_settings_proven = True
 
-    def _ingest(self, alerts: Alerts, key: str) -> Link:
+    def _ingest(self, alerts: Alerts, key: str, replaces: str | None = None) -> Link:
         options = self._settings.ingest.copy()
-        options.update(id=alerts.id, ra=alerts.ra, dec=alerts.dec)
+        options.update(id=alerts.id, ra=alerts.ra, dec=alerts.dec, replaces=replaces)
         return Link.of(self._sky.ingest(self._settings.catalog, alerts.table, key=key, **options))
