@@ -47,7 +47,13 @@ def test_no_kill_and_no_rival_loses_or_repeats_an_alert(site):
             site.check_stores(first, range(start + 60))
         site.wait_for(first, lambda: site.has_read_all() and site.has_read_all("rival"))
     assert site.ids() == list(range(900))
-    assert site.sky.search("alerts").schema.names[:3] == ["candid", "ra", "dec"]
+    assert site.sky.search("alerts").schema.names == [
+        "candid",
+        "ra",
+        "dec",
+        "objectId",
+        "kafka_offset",
+    ]
 
 
 def test_bad_messages_go_to_their_topic_and_the_rest_go_on(site):
@@ -86,8 +92,11 @@ def test_a_mistake_in_a_match_blames_no_message(site):
     site.broker.create("in")
     site.broker.send("in", alerts(range(4)))
     wrong = {"stars": {"radius": 1, "columns": ["right_mag"]}}
-    with site.running("consume", match=wrong, **BAD) as process:
-        assert process.wait(PATIENCE_SECONDS) == 2 and "right_mag" in process.log()
+    for group in "before the catalog", "once it has alerts":
+        with site.running("consume", match=wrong, **BAD, **own_group(group)) as process:
+            assert process.wait(PATIENCE_SECONDS) == 2 and "right_mag" in process.log()
+        earlier = {"candid": [9], "ra": [0.0], "dec": [2.0], "kafka_offset": [0]}
+        site.sky.ingest("alerts", earlier, key="earlier", id="candid")
     assert site.bad_messages() == {}
 
 

@@ -5,12 +5,13 @@ Offsets cannot tell that once a topic has been made again, or another program ha
 
 import threading
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from skyweave import NotFound, Sky
+from skyweave import InvalidInput, NotFound, Sky
 from skyweave.kafka.alerts import Alerts
 
 _SAME_PLACE_ARCSEC = 0.001
@@ -46,8 +47,20 @@ def are_stored(sky: Sky, catalog: str, alerts: Alerts, at: int | None = None) ->
     places = pa.table({"id": np.arange(len(ids)), "ra": ra, "dec": dec})
     is_stored = np.zeros(len(ids), bool)
     with suppress(NotFound):
-        near = sky.match(places, catalog, _SAME_PLACE_ARCSEC, unit="deg", frame="icrs", at=at)
+        match = partial(sky.match, places, catalog, _SAME_PLACE_ARCSEC, unit="deg", frame="icrs")
+        try:
+            near = match(at=at, where=_between_its_ids(alerts))
+        except InvalidInput:  # The catalog has other ids, and will say so when these are stored.
+            near = match(at=at)
         rows, theirs = near.to_arrow().select(["left_id", "right_id"]).columns
         is_same = pc.equal(ids.take(rows).cast(pa.string()), theirs.cast(pa.string()))
         is_stored[rows.filter(is_same).to_numpy()] = True
     return is_stored
+
+
+def _between_its_ids(alerts: Alerts) -> dict[str, str] | None:
+    """Surveys' ids rise with time, so this spares the store from reading any older rows."""
+    if not pa.types.is_integer((ids := alerts.table[alerts.id]).type):
+        return None
+    name = alerts.id.replace('"', '""')
+    return {"right": f'"{name}" BETWEEN {pc.min(ids).as_py()} AND {pc.max(ids).as_py()}'}
