@@ -43,7 +43,7 @@ class Site:
         quick = {"session.timeout.ms": 2000, "heartbeat.interval.ms": 200, "fetch.wait.max.ms": 50}
         own = {"topics": ["in"], "wait_seconds": 0.05} if job == "consume" else {"topic": "out"}
         settings = self.store | {"catalog": "alerts"} | own | settings
-        settings["kafka"] = self.broker.settings | quick | dict(kafka)
+        settings["kafka"] = self.broker.settings | (quick if job == "consume" else {}) | dict(kafka)
         self._runs += 1
         config, log = (self.folder / f"{job}-{self._runs}.{kind}" for kind in ("toml", "log"))
         config.write_text("".join(f"{name} = {toml(it)}\n" for name, it in settings.items()))

@@ -1,7 +1,6 @@
 """The consumer stores each alert once, whatever becomes of it, the topic or the store."""
 
 import math
-import shutil
 import signal
 import subprocess
 from contextlib import closing
@@ -115,6 +114,7 @@ def test_rubins_alerts_are_read_through_a_registry_with_their_matches_and_object
 
     schemas = {901: schema(), 902: schema(snr=["null", "float"])}
     site.sky.ingest("stars", {"id": [77], "ra": [10.0], "dec": [5.0], "mag": [9.5]})
+    site.sky.put_regions("watch", {"east": skyweave.Cone(11, 5, 0.1)})
     site.broker.create("in")
     site.broker.send("in", [message(*it) for it in enumerate([901] * 4 + [903] + [902] * 3)])
     monkeypatch.setenv("SECRET", "sesame")
@@ -128,6 +128,7 @@ def test_rubins_alerts_are_read_through_a_registry_with_their_matches_and_object
             "consume",
             registry={"url": registry.url, "token": "${SECRET}"},
             match={"near": {"radius": 1, "catalog": "stars", "columns": ["right_mag"]}},
+            within={"watch": 0.9},
             associate={"radius": 1, "new_id": "diaSourceId"},
             **BAD,
         ) as process:
@@ -141,6 +142,8 @@ def test_rubins_alerts_are_read_through_a_registry_with_their_matches_and_object
     assert (
         sorted(pairs["left_id"].to_pylist()) == [0, 2, 6] and pairs["right_mag"][0].as_py() == 9.5
     )
+    watched = pa.concat_tables(receipt.matches["watch"] for receipt in receipts)
+    assert sorted(watched["left_id"].to_pylist()) == [1, 3, 5, 7]
     assert {at: why for at, (why, _) in site.bad_messages().items()} == {
         4: "the registry has no schema 903"
     }
@@ -163,12 +166,9 @@ def test_a_topic_that_is_made_again_under_a_running_consumer_is_too(site):
     # A round ends between the seek to the beginning and the first message from there.
     with site.running("consume", wait_seconds=0.001) as process:
         site.check_stores(process, range(20))
-        # The mock would tell a fetch that is under way that the topic has gone.
-        site.broker.set_up(False)
+        process.send_signal(signal.SIGSTOP)
         site.broker.delete("in")
         site.broker.create("in")
-        process.send_signal(signal.SIGSTOP)
-        site.broker.set_up(True)
         site.broker.send("in", alerts(range(20, 70)))
         process.send_signal(signal.SIGCONT)
         site.check_stores(process, range(70))
@@ -205,7 +205,7 @@ def test_what_kafka_deleted_unread_is_reported_and_what_was_retracted_stays_out(
 
 def restored(site, back_up):
     site.sky.close()
-    shutil.rmtree(site.store["store"])
+    site.store = {"store": str(site.folder / "restored")}
     subprocess.run([BINARY, "restore", back_up, "--store", site.store["store"]], check=True)
     site.sky = skyweave.open(site.store["store"])
 

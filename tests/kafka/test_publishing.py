@@ -40,7 +40,11 @@ def test_a_message_has_its_rows_matches_and_object_as_they_were(site):
     sky, rule = site.sky, skyweave.Associate(20, new_id="id", found_where="id < 5")
     stars = {"id": [8, 9], "ra": [1.0, 1.0], "dec": [5.0002, 5.0001], "mag": [math.nan, 7.5]}
     sky.ingest("stars", stars)
-    near = {"near": skyweave.Match(1, catalog="stars", columns="right_mag")}
+    near = {
+        "near": skyweave.Match(1, catalog="stars", columns="right_mag"),
+        "watch": skyweave.Within(),
+    }
+    sky.put_regions("watch", {"east": skyweave.Cone(7, 5, 0.1)})
     first = sky.ingest("alerts", visit(7, 1), key='a "b"', match=near, associate=rule)
     moved = {"id": [361], "ra": [1.0], "dec": [5.004]}
     sky.ingest("alerts", moved, key="c", match=near, associate=rule)
@@ -59,7 +63,8 @@ def test_a_message_has_its_rows_matches_and_object_as_they_were(site):
     assert one.pop("object").items() >= {"object_id": 1, "dec": 5, "detections": 1}.items()
     row = {"id": 1, "dec": 5}
     assert one == {"catalog": "alerts", "batch": 'a "b"', "version": first.version, "row": row}
-    assert (lone["row"]["id"], lone["matches"], lone["object"]) == (7, {"near": []}, None)
+    assert (lone["row"]["id"], lone["object"]) == (7, None)
+    assert lone["matches"] == {"near": [], "watch": [{"right_id": "east", "credible_level": None}]}
     assert (later["object"]["detections"], round(later["object"]["dec"], 9)) == (2, 5.002)
     assert [message.key() for message in site.broker.messages("out")] == [b"1", b"7", b"1"]
     removals = [(it["version"], it["retracted"], it["withdrawn"]) for it in published(site, "gone")]

@@ -24,6 +24,8 @@ SOUND = (
         ("wait_seconds = true", "'wait_seconds' must be a number"),
         ("keep = [1]", "'keep' must be a name"),
         ("match.gaia = -1", "gaia"),
+        ("within.watch = 2", "'within.watch' is wrong"),
+        ("within.watch = 1\nmatch.watch = 1", "in both"),
         ("match.gaia = { radius = 1, kind = 2 }", "'match.gaia' is wrong"),
         ('associate = { radius = 1, position = "last" }', "'associate' is wrong"),
         ('bad_messages.topic = "in"', "among the topics"),

@@ -220,13 +220,18 @@ def _covers(subscription: str, topic: str) -> bool:
 
 
 def _ingest(file: _Section) -> dict[str, Any]:
-    """A table has the arguments of a `Match` or an `Associate`, and a plain value is its radius."""
+    """A table has the arguments of a `Match`, `Within` or `Associate`. A value is the first."""
     options = {name: file.take(name, object) for name in _INGEST_OPTIONS.split()}
     options["evolve"] = file.take("evolve", bool, True)
     options["match"] = {
         name: _made(f"match.{name}", skyweave.Match, given)
         for name, given in file.take("match", dict, {}).items()
     }
+    for name, given in file.take("within", dict, {}).items():
+        if name in options["match"]:
+            raise InvalidInput(f"'{name}' is in both 'match' and 'within'; rename one")
+        arguments = given if isinstance(given, dict) else {"level": given}
+        options["match"][name] = _made(f"within.{name}", skyweave.Within, arguments)
     options["associate"] = _made("associate", skyweave.Associate, file.take("associate", object))
     _batch.matches(options["match"], None)
     association.asked(options["associate"])
