@@ -204,15 +204,19 @@ class Play:
             thread.join()
         costs = {role: round(spent / self.count) for role, spent in (self.spent() - before).items()}
         waits = [at - self.began - id / self.given.rate for id, (at, _) in self.first.items()]
+        batches = self.sky.batches("alerts")
         ids = self.sky.search("alerts", columns=["diaSourceId"]).to_arrow()[0].to_numpy()
         return {
             "alerts": self.count,
             "alerts_per_second": round(
                 len(waits) / (max(it[0] for it in self.first.values()) - self.began)
             ),
+            "stored_per_second": round(
+                self.count / (batches[-1].time - batches[0].time).total_seconds()
+            ),
             "wait_seconds_p50_p99_max": np.percentile(waits, [50, 99, 100]).round(2).tolist(),
             "processor_microseconds_per_alert": None if self.kills else costs,
-            "batches": len(self.sky.batches("alerts")),
+            "batches": len(batches),
             "kills": dict(self.kills),
             "published_again": self.repeats,
             "mistakes": {

@@ -120,11 +120,13 @@ def test_every_type_of_column_becomes_json():
         "bytes": [b"\xff", None],
         "nested": [[{"x": math.nan, "y": b"a"}], None],
         "band": pa.array(["g", None]).dictionary_encode(),
+        "far": pa.array([[0], [2**62]], pa.list_(pa.timestamp("ms"))),
         "nothing": pa.nulls(2),
     }
     full, empty = (json.loads(row, parse_constant=int) for row in objects_of(pa.table(columns)))
     assert empty == dict.fromkeys(columns)
     assert list(full.values()) == [
         *('"\n\\é', 2**64 - 1, 18.3, 1.2345678901234567e-300, True),
-        *("2027-01-10T03:04:00.000000000Z", "/w==", [{"x": None, "y": "YQ=="}], "g", None),
+        *("2027-01-10T03:04:00.000000000Z", "/w==", [{"x": None, "y": "YQ=="}], "g"),
+        *(["1970-01-01T00:00:00"], None),
     ]

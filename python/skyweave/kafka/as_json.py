@@ -50,7 +50,17 @@ def _texts(values: pa.ChunkedArray) -> Any:
     if pa.types.is_timestamp(kind) or pa.types.is_date(kind) or pa.types.is_time(kind):
         values = pc.replace_substring(values.cast(pa.string()), " ", "T")
     write = json.dumps if pa.types.is_string(values.type) else encoded
-    return pa.array(map(write, values.to_pylist()), pa.string(), size=len(values))
+    return pa.array(map(write, _in_python(values)), pa.string(), size=len(values))
+
+
+def _in_python(values: pa.ChunkedArray) -> list[Any]:
+    """A list or a structure with a time that Python cannot hold must not stop the stream."""
+    try:
+        return values.to_pylist()
+    except (OverflowError, ValueError):
+        if len(values) == 1:
+            return [None]
+        return [_in_python(values.slice(row, 1))[0] for row in range(len(values))]
 
 
 def _finite(value: Any) -> Any:
