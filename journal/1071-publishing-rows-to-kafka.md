@@ -25,6 +25,31 @@ The object is found by a match of the batch with its objects at 3", and more wid
 | JSON for a row of 101 columns, in microseconds | 20 rows | 125 rows | 1,000 rows |
 |---|--:|--:|--:|
 | `to_pylist` and `json.dumps` | 118 | 108 | 111 |
-| casting each column to text, and joining them in Arrow (chosen) | 135 | 37 | 22 |
+| casting each column to text, and joining them in Arrow | 125 to 135 | 37 | 19 to 22 |
+| the same, with all columns of one type in one call (chosen) | 66 to 84 | 26 to 33 | 18 |
 
 The first would have taken nearly a whole core at 8,000 alerts a second. It also writes a 32-bit 18.3 as 18.299999237060547.
+
+## From topic to topic
+
+`bench/streams.py` offered 8,000 alerts a second for 20 s. The cluster was an optimised build, and the client was at `opt-level=1`. The machine's 32 cores were shared with other work, and every answer was right.
+
+| load of the machine | consumers | alerts a second, published | stored | µs an alert: consumer, publisher, cluster |
+|--:|--:|--:|--:|---|
+| 117 | 1 | 5,382 | | 56, 92, 503 |
+| 109 | 1 | 5,617 | | 61, 96, 533 |
+| 115 | 1 | 5,048 | 6,310 | 65, 100, 553 |
+| 115 | 2 | 4,609 | 7,539 | 59, 99, 524 |
+| 217, with the last row of the table above | 2 | 3,206 | 5,621 | 62, 101, 539 |
+
+So the target of 8,000 was not shown. The publisher is the first limit, because it is one process. Making and sending the messages takes about 45 of its 100 µs. We take the rest to be its four calls for each batch.
+We guessed that fewer calls into Arrow would spare it waits for the GIL. The last run could not show that, under twice the load. The gain is real only for small batches, as the table of JSON shows.
+The next step would be one call that gives a batch's rows, pairs and objects together.
+
+| with kills at random | alerts | consumers killed | publishers | racks | stored twice, missing, wrong or out of order | published again |
+|---|--:|--:|--:|--:|--:|--:|
+| 500 a second, two consumers | 30,000 | 5 | 3 | 4 | 0 | 180 |
+| 1,000 a second, three consumers | 100,000 | 21 | 6 | 13 | 0 | 2,539 |
+
+A served store was also twice replaced by a restored one while both commands ran, and all 3,000 alerts were stored once and published.
+With confluent-kafka 2.6.0, the consumer died of a segmentation fault in four runs of four when its topic was made again. So the extra asks for 2.16, with which the tests run.

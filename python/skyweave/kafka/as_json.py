@@ -4,6 +4,7 @@ import base64
 import functools
 import json
 import math
+from collections import defaultdict
 from typing import Any
 
 import pyarrow as pa
@@ -19,9 +20,7 @@ def objects_of(table: pa.Table) -> list[bytes]:
     if not table.num_columns or not table.num_rows:
         return [b"{}"] * table.num_rows
     labels = _labels(tuple(table.schema.names))
-    parts = [
-        part for pair in zip(labels, map(_texts, table.columns), strict=False) for part in pair
-    ]
+    parts = [part for pair in zip(labels, _columns_as_texts(table), strict=False) for part in pair]
     joined = pc.binary_join_element_wise(*parts, labels[-1], _NOTHING, options=_NULL_AS_TEXT)
     return joined.cast(pa.binary()).to_pylist()
 
@@ -38,13 +37,22 @@ def _labels(names: tuple[str, ...]) -> list[pa.Scalar]:
     return [pa.scalar(label) for label in [*labels, "}"]]
 
 
+def _columns_as_texts(table: pa.Table) -> list[Any]:
+    """Those of one type are written together, since each call into Arrow gives up the GIL."""
+    columns, rows, places = table.columns, table.num_rows, defaultdict(list)
+    for place, column in enumerate(columns):
+        places[column.type].append(place)
+    for kind, alike in places.items():
+        texts = _texts(pa.chunked_array([it for at in alike for it in columns[at].chunks], kind))
+        for number, place in enumerate(alike):
+            columns[place] = texts.slice(number * rows, rows)
+    return columns
+
+
 def _texts(values: pa.ChunkedArray) -> Any:
     kind = values.type
     if pa.types.is_float32(kind) or pa.types.is_float64(kind):
-        texts = values.cast(pa.string())
-        # The sum is a cheaper test than a mask, and it is finite only if every value is.
-        is_plain = math.isfinite(pc.sum(values).as_py() or 0)
-        return texts if is_plain else pc.if_else(pc.is_finite(values), texts, _NULL)
+        return pc.if_else(pc.is_finite(values), values.cast(pa.string()), _NULL)
     if pa.types.is_integer(kind) or pa.types.is_boolean(kind):
         return values.cast(pa.string())
     if pa.types.is_timestamp(kind) or pa.types.is_date(kind) or pa.types.is_time(kind):
