@@ -258,7 +258,9 @@ impl Session {
             turn.iter().for_each(|turn| turn.note(ended));
         };
         let attempt = |gateway: GatewayPeer| {
-            let offer = patch.and_then(|cell| self.detours.offer(cell, gateway.address()));
+            // A backlog runs on the low threads, of which a gateway's load says nothing.
+            let live = patch.filter(|_| !ingest.hints.is_backlog);
+            let offer = live.and_then(|cell| self.detours.offer(cell, gateway.address()));
             sending.try_at(gateway.clone(), offer).inspect(move |sent| match (sent, patch) {
                 (Err(error), Some(cell)) if is_turned_away(error) => {
                     self.detours.note_turned_away(cell, gateway.address());
