@@ -147,6 +147,15 @@ pub fn run_backlog(seed: u64, visits: usize, is_backlog: bool) -> (Outcome, Work
     (traced(seed, None, play), work)
 }
 
+/// Plays so many live `visits` of that camera to gateways which all try to be rid of its patches.
+pub fn run_with_busy_gateways(seed: u64, visits: usize) -> (Outcome, Work) {
+    let mut work = Work::default();
+    let play = |trace| {
+        work = backlog::play(&world::World::of_busy_gateways(seed, trace), visits, false);
+    };
+    (traced(seed, None, play), work)
+}
+
 fn traced(seed: u64, filter: Option<&str>, play: impl FnOnce(Arc<Trace>) + Send) -> Outcome {
     let trace = Arc::new(Trace::default());
     let tell = || {

@@ -50,6 +50,8 @@ pub(crate) struct World {
     pub(crate) has_late_objects: bool,
     /// If set, a node serves one call at a time, and is busy until then. Senders keep to patches too.
     pub(crate) busy_until_ms: Option<Mutex<Vec<u64>>>,
+    /// Whether each gateway turns away every patch that it may. Work takes no time here, so none is ever busy.
+    pub(crate) turns_patches_away: bool,
     pub(crate) dice: Dice,
     pub(crate) trace: Arc<Trace>,
     pub(crate) network: Mutex<Network>,
@@ -130,6 +132,12 @@ impl World {
         Arc::new(Self { has_objects: true, busy_until_ms, ..plain })
     }
 
+    /// The same, with gateways that each take themselves for the busiest.
+    pub(crate) fn of_busy_gateways(seed: u64, trace: Arc<Trace>) -> Arc<Self> {
+        let world = Arc::into_inner(Self::of_limited_capacity(seed, trace));
+        Arc::new(Self { turns_patches_away: true, ..world.expect("it has only just been made") })
+    }
+
     fn plain(setup: Setup, dice: Dice, bug: Option<Bug>, trace: Arc<Trace>) -> Self {
         Self {
             disks: Mutex::new(Disks::new(setup.nodes, bug)),
@@ -156,6 +164,7 @@ impl World {
             has_overtaking: false,
             has_late_objects: false,
             busy_until_ms: None,
+            turns_patches_away: false,
             dice,
             trace,
         }

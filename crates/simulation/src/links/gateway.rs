@@ -13,7 +13,7 @@ use skyweave_ledger::{CallOutcome, Change, Mark, Position, Version};
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Cursor, Handover, Heading, Health, Ingest,
     Metrics, Moment, Outline, Page, Peer, Ping, Poll, Prepared, Receipt, Recipient, Remainder,
-    Reply, Route, Rows, Run, Running, Service, Shipment, User, Want,
+    Reply, Route, Rows, Run, Running, Service, Shipment, User, Want, turned_away,
 };
 use skyweave_runtime::Workers;
 use skyweave_store::{DiskCondition, SegmentId};
@@ -161,6 +161,10 @@ impl Service for Link {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
         routes::on_relay(&self.world, &ingest);
         let rows = self.upload(rows).await?;
+        if self.world.turns_patches_away && ingest.hints.others_busy_percent.is_some() {
+            self.world.trace.count("batches turned away", 1);
+            return Err(turned_away());
+        }
         if self.world.bug == Some(Bug::AcknowledgesEarly) && self.world.dice.one_in(10) {
             return self.call(|gateway| acknowledge_early(gateway, ingest, rows)).await;
         }
