@@ -57,12 +57,12 @@ class Map(NamedTuple):
         return self.levels[pixels_of(rows, self.order, self.scheme)]
 
 
-def flat(path, density, order=5, ordering="NESTED", form="D"):
+def flat(path, density, order=5, ordering="NESTED", form="D", column="PROB"):
     scheme = ring if ordering == "RING" else nested
     values = density(centres(order, scheme))
     values = (values / values.sum()).astype("f4" if "E" in form else "f8")
-    column = values.reshape(-1, 1024) if "1024" in form else values
-    write(path, [("PROB", form, column)], ORDERING=ordering, NSIDE=2**order)
+    cells = values.reshape(-1, 1024) if "1024" in form else values
+    write(path, [(column, form, cells)], ORDERING=ordering, NSIDE=2**order)
     return Map(path, order, scheme, levels_of(values, values.astype("f8")))
 
 

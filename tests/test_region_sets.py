@@ -35,7 +35,7 @@ def maps(tmp_path_factory):
     return {
         "nested": sky_maps.flat(folder / "a.fits", two_peaks),
         "ring": sky_maps.flat(folder / "b.fits.gz", two_peaks, 6, "RING", "1024E"),
-        "ties": sky_maps.flat(folder / "c.fits", terraces, 4, "RING"),
+        "ties": sky_maps.flat(folder / "c.fits", terraces, 4, "RING", column="T"),
         "faces": sky_maps.flat(folder / "d.fits", lambda rows: bump(rows, 0, 0, 50), 0, "RING"),
         "multi": sky_maps.multi_order(folder / "e.multiorder.fits", two_peaks),
         "multi ties": sky_maps.multi_order(folder / "f.fits.gz", terraces),
@@ -246,7 +246,7 @@ BAD_MAPS = [
     ([("PROB", "D", [-0.1, *EVEN[1:]])], NESTED, "a number from 0 up"),
     ([("PROB", "D", [np.nan, *EVEN[1:]])], NESTED, "a number from 0 up"),
     ([("PROB", "3A", ["one"] * 12)], NESTED, "a number from 0 up"),
-    ([("T", "D", EVEN)], NESTED, "no column PROB"),
+    ([("FLUX", "D", EVEN)], NESTED, "no column PROB"),
     ([("UNIQ", "K", []), ("PROBDENSITY", "D", [])], {}, "add up to 0.0000"),
     ([("UNIQ", "K", [*range(4, 15), 16]), DENSITY], {}, "overlaps"),
     ([("UNIQ", "K", range(3, 15)), DENSITY], {}, "from 4 up"),

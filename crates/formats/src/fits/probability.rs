@@ -30,7 +30,9 @@ pub fn read_area(path: &Path) -> Result<Area> {
     let is_equatorial = |frame: &str| {
         ["C", "Q", "CELESTIAL", "EQUATORIAL", "ICRS"].contains(&&*frame.to_ascii_uppercase())
     };
-    let flat = column("PROB").or(column("PROBABILITY"));
+    // Fermi's maps have the second name. The third is what healpy calls the only column of IceCube's.
+    let unnamed = column("T").filter(|_| schema.fields().len() == 1);
+    let flat = column("PROB").or(column("PROBABILITY")).or(unnamed);
     let densities = match (column("UNIQ").zip(column("PROBDENSITY")), flat) {
         (None, None) if matches!(&schema.fields()[..], [only] if only.data_type().is_integer()) => {
             return Region::moc(read_moc(path)?).map(Area::Plain);
