@@ -91,6 +91,7 @@ pub use skyweave_query::{
     Statement, Uncertainty, implied_epoch,
 };
 pub use skyweave_sky::{
-    Angle, Cell, Crowding, Key, Position, Prior, Quantity, Radius, Region, TilingPolicy,
+    Angle, Cell, CredibleMap, Crowding, Densities, Key, Position, Prior, Quantity, Radius, Region,
+    TilingPolicy,
 };
 pub use withdrawing::{RowIds, table_of_pairs};

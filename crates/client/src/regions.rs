@@ -9,7 +9,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Table, read_area};
 use skyweave_ledger::Version;
 use skyweave_query::rows_of_region;
-use skyweave_sky::{Area, Region};
+use skyweave_sky::{Area, CredibleMap, Region};
 use skyweave_store::batch_bytes;
 
 use crate::export::Shared;
@@ -23,6 +23,8 @@ const BATCH_BYTES: usize = 1 << 20;
 pub enum NewRegion {
     /// A cone, a box, a polygon or a coverage map.
     Plain(Region),
+    /// A map of probability, as [`Densities`](crate::Densities) makes it.
+    Map(CredibleMap),
     /// A FITS file with a map of probability, or with a coverage map.
     File(PathBuf),
 }
@@ -85,6 +87,7 @@ fn table_of(regions: BTreeMap<String, NewRegion>) -> Result<Table> {
     for (before, (name, region)) in regions.into_iter().enumerate() {
         let area = match region {
             NewRegion::Plain(region) => Area::Plain(region),
+            NewRegion::Map(map) => Area::Map(map),
             NewRegion::File(path) => {
                 read_area(&path).map_err(|it| it.within(format_args!("the region '{name:.80}'")))?
             }

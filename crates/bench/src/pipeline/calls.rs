@@ -8,6 +8,7 @@ use skyweave_client::{Batch, Call, Condition, Find, Match, Radius, Receipt, Side
 use skyweave_error::{Error, Result};
 use skyweave_synth::Measurement;
 
+use super::maps_and_hosts::claims_of;
 use super::objects::{objects_in, objects_of};
 use super::plan::{Part, Plan};
 use super::questions::{OPTICAL, Question, Subject};
@@ -43,7 +44,9 @@ impl<'a> Caller<'a> {
     /// A part with all its columns, which asks for every table that is wanted.
     pub(super) fn batch_of(&self, part: &Part) -> Result<Batch> {
         let wanted = self.plan.wanted.iter().enumerate();
-        let matches = wanted.map(|of| self.match_of(part, of)).collect::<Result<_>>()?;
+        let more = self.plan.pipeline.matches_with_maps_and_hosts().into_iter().map(Ok);
+        let matches =
+            wanted.map(|of| self.match_of(part, of)).chain(more).collect::<Result<_>>()?;
         Ok(Batch { matches, ..self.plan.batch_of(part)? })
     }
 
@@ -101,12 +104,18 @@ impl<'a> Caller<'a> {
         let phases = receipt.timings.0.iter();
         let phases = phases.map(|(name, took)| (self.number_of(name), took.as_secs_f32() * 1e3));
         answered.phases_ms = phases.collect();
-        for (number, wanted) in self.plan.wanted.iter().enumerate() {
+        let table_at = |number: usize| {
             let table = receipt.matches.get(number).and_then(|matches| matches.batches.as_ref());
-            let table = table
-                .ok_or_else(|| Error::OutcomeUnknown("a receipt came without its pairs".into()))?;
+            table.ok_or_else(|| Error::OutcomeUnknown("a receipt came without its pairs".into()))
+        };
+        for (number, wanted) in self.plan.wanted.iter().enumerate() {
+            let table = table_at(number)?;
             answered.claims.push(Claim::Rows(Digest::of_pairs(table)?));
             answered.note(wrong_column(table, "right_", wanted.table, wanted.measurements)?);
+        }
+        if self.plan.pipeline.has_maps_and_hosts {
+            let first = self.plan.wanted.len();
+            answered.claims.extend(claims_of(table_at(first)?, table_at(first + 1)?)?);
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use skyweave_reference::{self as reference, Find, Source, TOLERANCE_ARCSEC, sepa
 use skyweave_synth::{Measurement, Spot};
 
 use super::feeds::Stream;
+use super::maps_and_hosts::GALAXIES;
 use super::objects::Replay;
 use super::plan::{Part, Plan};
 use super::questions::{INFRARED, OPTICAL, Question, Subject};
@@ -160,7 +161,12 @@ impl<'a> FieldCheck<'a> {
     fn receipts(&self, mistakes: &mut Vec<String>) {
         let first_row = self.owners.partition_point(|&at| self.batches[at].answers[0].is_none());
         let truths = self.plan.wanted.iter().map(|wanted| self.pairs_by_batch(first_row, wanted));
-        let truths: Vec<_> = truths.collect();
+        let mut truths: Vec<_> = truths.collect();
+        if self.plan.pipeline.has_maps_and_hosts {
+            let alerts =
+                (&self.detections[first_row..], &self.owners[first_row..], self.batches.len());
+            truths.extend(self.plan.truths_of_maps_and_hosts(alerts, self.rows_of(GALAXIES)));
+        }
         let batches = self.batches.iter().enumerate();
         let answers =
             batches.flat_map(|(at, batch)| batch.answers().map(move |it| (at, batch, it)));
@@ -267,7 +273,7 @@ impl<'a> FieldCheck<'a> {
 }
 
 /// The left row, the right row and the separation of each pair, borderline ones included.
-fn pairs(
+pub(super) fn pairs(
     left: &[Spot],
     right: &[Spot],
     wanted: &Wanted,

@@ -4,11 +4,14 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Instant;
 
+use arrow::array::RecordBatch;
 use skyweave_client::{
     Association, Batch, Call, ObjectOptions, ObjectRules, Placing, Radius, Sky, Table,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_synth::Spot;
 
+use super::maps_and_hosts::{GALAXIES, galaxies_at};
 use super::plan::{Part, Plan, rows_of};
 use super::shape::{DETECTIONS, Reference, Sender};
 use super::shares::Share;
@@ -35,17 +38,27 @@ impl Plan {
         if self.detections_in(sky)? > rows_of(&self.earlier) {
             return self.check_is_unplayed(sky);
         }
-        let timed = |table, load: &dyn Fn() -> Result<Vec<u64>>| {
-            let (catalog, began) = (self.pipeline.catalog(table, 0), Instant::now());
-            let rows = load()?.iter().sum();
+        let timed = |catalog: String, load: &dyn Fn(&str) -> Result<Vec<u64>>| {
+            let began = Instant::now();
+            let rows = load(&catalog)?.iter().sum();
             tell(Loaded { catalog, rows, took: began.elapsed(), parts_awaited: 0 });
             Ok(())
         };
         for reference in &self.references {
-            timed(reference.table, &|| self.load_reference(sky, reference, sender))?;
+            let widen = |spots: &[Spot]| table_of(spots, reference.table, reference.measurements);
+            let load = |name: &str| self.load_reference((sky, name), reference, sender, widen);
+            timed(self.pipeline.catalog(reference.table, 0), &load)?;
+        }
+        if self.pipeline.has_maps_and_hosts {
+            let places = &self.references[GALAXIES as usize - 1];
+            let load = |name: &str| self.load_reference((sky, name), places, sender, galaxies_at);
+            timed(self.pipeline.catalog_of_galaxies(), &load)?;
+            if sender.index == 0 {
+                timed(self.pipeline.set_of_maps(), &|_| Ok(vec![self.load_maps(sky)?]))?;
+            }
         }
         let store = |part| Ok(sky.ingest(self.batch_of(part)?, Call::default())?.rows);
-        timed(DETECTIONS, &|| {
+        timed(self.pipeline.catalog(DETECTIONS, 0), &|_| {
             several_at_once(self.pieces_at_once(), share(&self.earlier, sender), store)
         })
     }
@@ -74,16 +87,17 @@ impl Plan {
         if self.pipeline.sender == Sender::Array { PATCHES_AT_ONCE } else { PIECES_AT_ONCE }
     }
 
+    /// Stores the rows of `reference` in `catalog`, with the columns that `widen` gives them.
     fn load_reference(
         &self,
-        sky: &Sky,
+        (sky, catalog): (&Sky, &str),
         reference: &Reference,
         sender: skyweave_client::Part,
+        widen: impl Fn(&[Spot]) -> Result<RecordBatch> + Sync,
     ) -> Result<Vec<u64>> {
-        let Reference { table, measurements, .. } = *reference;
         let pieces = self.fields.iter().enumerate().flat_map(|(number, field)| {
             let rows = Arc::new(reference.rows_in(field.surroundings()));
-            let values = rows.candidates() * (3 + measurements as u64);
+            let values = rows.candidates() * (3 + reference.measurements as u64);
             let count = values.div_ceil(VALUES_PER_PIECE).max(1) as u32;
             (0..count)
                 .map(move |index| (format!("field-{number}/{index}"), rows.clone(), index, count))
@@ -92,12 +106,10 @@ impl Plan {
             self.pieces_at_once(),
             share(pieces, sender),
             |(key, rows, index, count)| {
-                let widen = |narrow| table_of(&spots_of(&narrow)?, table, measurements);
-                let batches = rows.part(index, count)?.map(widen).collect::<Result<_>>()?;
+                let batches = rows.part(index, count)?.map(|narrow| widen(&spots_of(&narrow)?));
                 let rows =
-                    Table::from_batches(table_of(&[], table, measurements)?.schema(), batches);
-                let catalog = self.pipeline.catalog(table, 0);
-                let batch = Batch { key: Some(key), ..Batch::new(&catalog, rows) };
+                    Table::from_batches(widen(&[])?.schema(), batches.collect::<Result<_>>()?);
+                let batch = Batch { key: Some(key), ..Batch::new(catalog, rows) };
                 Ok(sky.ingest(batch, Call::default())?.rows)
             },
         )

@@ -10,6 +10,7 @@ mod checking;
 mod exposures;
 mod feeds;
 mod loading;
+mod maps_and_hosts;
 mod objects;
 mod outcome;
 mod periods;

@@ -80,7 +80,7 @@ fn heading(Plan { pipeline, parts, fields, wanted, .. }: &Plan) -> String {
         pipeline.columns,
         fields.len(),
         pipeline.duration.as_secs_f64(),
-        wanted.len(),
+        wanted.len() + pipeline.matches_with_maps_and_hosts().len(),
         if pipeline.is_ids_only { " of ids alone" } else { "" },
         if pipeline.has_objects { " and object ids" } else { "" },
     )

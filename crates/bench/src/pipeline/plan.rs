@@ -12,6 +12,7 @@ use skyweave_synth::{DETECTORS, Field, Spot};
 
 use super::exposures::Exposure;
 use super::feeds::{Feed, Stream};
+use super::maps_and_hosts::SkyMap;
 use super::questions::{Question, questions};
 use super::shape::{Pipeline, Reference, Sender, Wanted};
 
@@ -47,6 +48,7 @@ pub struct Plan {
     pub(super) references: Vec<Reference>,
     pub(super) wanted: Vec<Wanted>,
     pub(super) fields: Vec<Field>,
+    pub(super) maps: Vec<SkyMap>,
     /// The user whose camera visits each field.
     users: Vec<usize>,
     /// What is stored before the start: a deep field's history, or else one visit of each feed.
@@ -77,6 +79,7 @@ impl Pipeline {
             pipeline: self,
             references,
             wanted,
+            maps: self.maps_over(&fields),
             fields,
             users,
             earlier,

@@ -68,6 +68,8 @@ pub struct Pipeline {
     pub has_objects: bool,
     /// Whether those objects move to the mean of their detections, and count them.
     pub has_mean_objects: bool,
+    /// Whether a broker also asks about 100 maps of probability, and about galaxies with radii of their own.
+    pub has_maps_and_hosts: bool,
     /// How often somebody reads the light curve of a detection.
     pub light_curves_per_second: f64,
     /// How often the astronomers ask.
@@ -141,6 +143,7 @@ impl Pipeline {
             is_ids_only: false,
             has_objects: matches!(sender, Sender::Camera | Sender::Array),
             has_mean_objects: false,
+            has_maps_and_hosts: false,
             light_curves_per_second,
             queries_per_second,
             timeout: Duration::from_secs(60),
@@ -154,6 +157,9 @@ impl Pipeline {
         }
         if self.period.is_some_and(|period| period * 1000 < self.duration || period.is_zero()) {
             return Err(invalid!("a report has at most 1000 periods; give a longer one"));
+        }
+        if self.has_maps_and_hosts && self.sender != Sender::Broker {
+            return Err(invalid!("only a broker asks about maps and hosts; leave them out"));
         }
         self.trouble.iter().try_for_each(|trouble| trouble.check(self))?;
         let all_cameras = self.batches_per_second * self.cameras as f64;

@@ -157,3 +157,17 @@ fn the_records_of_several_senders_are_checked_together_and_only_if_all_are_there
     let outcome = plan.judge(shares).unwrap();
     assert!(outcome.is_success(), "{outcome}");
 }
+
+#[test]
+fn a_broker_s_maps_and_hosts_are_checked() {
+    let broker =
+        Pipeline { has_maps_and_hosts: true, detection_scale: 0.1, ..small(Sender::Broker) };
+    let (plan, played) =
+        play(Pipeline { light_curves_per_second: 0.0, queries_per_second: 0.0, ..broker });
+    for table in plan.wanted.len()..plan.wanted.len() + 2 {
+        let mut wrong = played.clone();
+        let mut claims = wrong.parts.iter_mut().map(|part| &mut part.claims[table]);
+        *claims.find(|claim| claim.rows_read() > 0).unwrap() = Claim::Rows(Digest::default());
+        assert!(mistakes_in(&plan, &wrong).contains(&format!("table {}", table + 1)));
+    }
+}

@@ -68,6 +68,10 @@ pub(crate) struct Options {
     /// Have each object move to the mean of its detections, as with position="mean"
     #[arg(long, conflicts_with_all = ["ids_only", "no_objects"])]
     mean_objects: bool,
+    /// Have a broker also ask which of 100 maps of probability hold each alert, and for its three
+    /// likeliest hosts among galaxies that each have a radius
+    #[arg(long)]
+    maps_and_hosts: bool,
     /// Which sky, and which fields in it
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -174,6 +178,7 @@ impl Options {
             is_ids_only: self.ids_only,
             has_objects: usual.has_objects && !self.ids_only && !self.no_objects,
             has_mean_objects: self.mean_objects,
+            has_maps_and_hosts: self.maps_and_hosts,
             light_curves_per_second: self
                 .light_curves_per_second
                 .unwrap_or(usual.light_curves_per_second),
