@@ -57,6 +57,7 @@ With two busy loops and 3,000 a second, that gateway could hardly follow the led
 
 The last pair is much the worse with the changes. A third run of it, which turned patches away only from 60%, had 2,667 and 7,202. Runs of one build past its capacity differed by over two times, so we do not know whether that is chance.
 In case it is not, a backlog's batches are no longer turned away. They run on the low threads, of which the load says nothing.
+Two more pairs at 4,600, with that rule and a later build, then had a p99 of 7.7 and 12.4 s, against 13.3 and 6.4 s with none of the changes. None failed. So past the capacity we see neither a gain nor a loss.
 
 **The seconds are spent in the senders' backlog lane.** The slowest batches spent nine tenths of their wait outside the attempt that answered. In the first run at 4,000 without the changes, 2,316 batches went as a backlog, and in the second, with a quarter of its p99, 19 did.
 A detector's window holds four to seven batches, which at that rate is about a quarter of a second. After a slow moment its line can become a second old, and [it then counts as behind](0960-two-lanes-in-the-sender.md).
