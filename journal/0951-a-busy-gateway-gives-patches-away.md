@@ -1,5 +1,7 @@
 # A busy gateway gives patches away
 
+[A later design](1020-a-busy-gateway-turns-new-patches-away.md) has replaced this one.
+
 ## The problem
 
 Senders deal patches of sky to gateways by a fixed lattice, and a visit waits for its fullest gateway. On real machines, processors differ by up to two times, and a host sometimes takes most of a core away.

@@ -40,7 +40,7 @@ The machine's load average was over 100, though these processes had priority. Ev
 | | all | **180**, 855 | **264** | 150 |
 
 Turning away gives most of the gain. The last run's p99 is from its first second, when no sender has heard from any gateway. No visit of the other nine seconds took over 300 ms.
-The threshold was lowered to 40% afterwards, because that gateway took its patches of a dense field while it still had time to spare. That step is a guess, and was not measured alone.
+The threshold was lowered to 40% afterwards, so that a slow gateway has more room when a dense field comes. That step is a guess, and was not measured alone.
 
 With two busy loops and 3,000 a second, that gateway could hardly follow the ledger. The p99 was 6.9 s with none of the changes, 5.2 s with all, and 4.1 s with all but turning away; the last two also had the 300 ms that are rejected below.
 **So a gateway that is too starved to refuse promptly is not hidden.** Each of 189 connections still finds that out for itself, and again whenever its shunning ends.
@@ -59,8 +59,8 @@ The last pair is much the worse with the changes. A third run of it, which turne
 In case it is not, a backlog's batches are no longer turned away. They run on the low threads, of which the load says nothing.
 Two more pairs at 4,600, with that rule and a later build, then had a p99 of 7.7 and 12.4 s, against 13.3 and 6.4 s with none of the changes. None failed. So past the capacity we see neither a gain nor a loss.
 
-**The seconds are spent in the senders' backlog lane.** The slowest batches spent nine tenths of their wait outside the attempt that answered. In the first run at 4,000 without the changes, 2,316 batches went as a backlog, and in the second, with a quarter of its p99, 19 did.
-A detector's window holds four to seven batches, which at that rate is about a quarter of a second. After a slow moment its line can become a second old, and [it then counts as behind](0960-two-lanes-in-the-sender.md).
+**The seconds are most likely spent in the senders' backlog lane.** In the runs that fell behind, the slowest batches spent about nine tenths of their wait outside the attempt that answered. In the first run at 4,000 without the changes, 2,316 batches went as a backlog, and in the second, with a quarter of its p99, 19 did.
+By our arithmetic a detector's window holds four to seven batches, which at that rate is about a quarter of a second. After a slow moment its line can become a second old, and [it then counts as behind](0960-two-lanes-in-the-sender.md).
 Its batches go to the low threads of gateways that the other detectors keep nearly full, and a visit waits for that one detector. The changes make the slow moments rarer, and do not remove the trap.
 
 We guessed that a gateway's 128 places for one user were the limit. With twice as many, two runs at 4,400 had a p99 of 15 and 16 s, against 12 and 8 s, so they stay.
