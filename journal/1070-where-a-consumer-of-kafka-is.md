@@ -40,6 +40,11 @@ Now each round first fetches one earlier message of each partition again, on a s
 **That batches are only a matter of speed.** An object takes one detection of a batch. A consumer that catches up has many visits of one star in a batch, and each would found an object.
 Batches are now cut before any alert that is within twice the radius of an earlier one, which makes the objects those of alerts that come singly. Cutting by the visit's time would need a column that not every survey has.
 
+An independent search then found the same of a match with the catalog itself. A pair inside a batch goes to one row only, so a star's later alert had no partner. The cuts now heed that radius too.
+
+**That a change of settings should give bad messages another chance.** The committed offset was trusted only under the settings that had made it. If the last batch had been retracted and had expired, nothing else showed where it ended. So adding a match read the partition from its beginning, and withdrawn alerts came back.
+The offset is now always trusted, and without it the consumer goes on after the last batch that is left.
+
 **That keys keep all runs apart.** They do so within one chain. A run that is paused during a restore wakes on the lost chain, and can store what its successor has stored. Whichever batch has the later version is now replaced by one without the repeats, so the two runs cannot both yield.
 
 ## Whose fault a refusal is

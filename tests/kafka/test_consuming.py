@@ -203,6 +203,34 @@ def test_what_kafka_deleted_unread_is_reported_and_what_was_retracted_stays_out(
     assert "deleted offsets 8 to 10" in site.bad_messages()[8][0]
 
 
+def test_a_last_batch_that_is_gone_for_good_brings_no_earlier_alert_back(site):
+    site.broker.create("in")
+    with site.running("consume") as process:
+        for start in 0, 5:
+            site.broker.send("in", alerts(range(start, start + 5)))
+            site.check_stores(process, range(start + 5))
+        site.wait_for(process, site.has_read_all)
+    last = site.sky.batches("alerts")[-1]
+    site.sky.retract("alerts", last.key)
+    site.sky.expire(before=site.sky.withdraw("alerts", [1]))
+    # Only the committed offset knows where the last batch ended.
+    with site.running("consume", evolve=False) as process:
+        site.wait_for(process, lambda: "in/0 from 10" in process.log())
+    site.broker.send("in", alerts([10]))
+    with site.running("consume", **own_group("new")) as process:
+        site.check_stores(process, set(range(11)) - {1})
+
+
+def test_an_alert_is_paired_with_the_earlier_ones_of_its_own_catalog(site):
+    site.broker.create("in")
+    site.broker.send("in", [as_file(ALERT, alert(number, ra=10.0)) for number in range(3)])
+    with site.running("consume", match={"alerts": 1.5}) as process:
+        site.check_stores(process, range(3))
+    receipts = [site.sky.receipt("alerts", batch.key) for batch in site.sky.batches("alerts")]
+    pairs = pa.concat_tables(receipt.matches["alerts"] for receipt in receipts).to_pylist()
+    assert sorted((it["left_id"], it["right_id"]) for it in pairs) == [(1, 0), (2, 0), (2, 1)]
+
+
 def restored(site, back_up):
     site.sky.close()
     site.store = {"store": str(site.folder / "restored")}
@@ -286,7 +314,7 @@ def test_batches_are_cut_only_and_always_where_two_alerts_could_share_an_object(
     arcsec = np.degrees(np.linalg.norm(points[:, None] - points, axis=2)) * 3600
     are_rivals = (arcsec <= 2.001 * 0.2) & (offsets[:, None] != offsets)
     runs = [
-        it.table["id"].to_numpy() for it in without_rivals(Alerts(table, "id", "ra", "dec"), 0.2)
+        it.table["id"].to_numpy() for it in without_rivals(Alerts(table, "id", "ra", "dec"), 0.4)
     ]
     assert np.concatenate(runs).tolist() == list(range(300)) and len(runs) > 3
     for run, following in zip(runs, [*runs[1:], None], strict=True):

@@ -38,6 +38,8 @@ class Chain:
     def __init__(self, topic: str, partition: int) -> None:
         self.prefix = f"kafka/{topic}/{partition}/"
         self.last: Link | None = None
+        self.last_kept: Link | None = None
+        """If its batches had to be listed, the last that has not been retracted."""
 
     def next_key(self) -> str:
         """The key of the batch that follows the last."""
@@ -56,14 +58,14 @@ def find_ends(sky: Sky, catalog: str, hints: dict[Chain, Link | None]) -> None:
             while link := _stored_under(sky, catalog, chain.next_key()):
                 chain.last = link
         elif first := _stored_under(sky, catalog, chain.next_key()):
-            chain.last = first
             unhinted.append((first.version, chain))
     if unhinted:
         since = min(version for version, _ in unhinted)
-        links = {batch.key: batch for batch in sky.batches(catalog, since)}
+        links = {batch.key: batch for batch in sky.batches(catalog, since - 1)}
         for _, chain in unhinted:
             while batch := links.get(chain.next_key()):
                 chain.last = Link.of(batch)
+                chain.last_kept = chain.last_kept if batch.retracted else chain.last
 
 
 def _stored_under(sky: Sky, catalog: str, key: str) -> Link | None:

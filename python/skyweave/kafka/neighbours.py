@@ -1,7 +1,8 @@
-"""Cuts alerts into batches whose objects are the same as if each alert had come alone.
+"""Cuts alerts into batches whose objects and pairs are the same as if each alert had come alone.
 
 An object takes only one detection of a batch. A backlog has many visits' alerts of one star, and in
-a single batch each of those would found an object of its own.
+a single batch each of those would found an object of its own. And a pair inside a batch is given to
+only one of its rows, which need not be the later.
 """
 
 import itertools
@@ -9,18 +10,29 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from skyweave import _batch, association
 from skyweave.kafka.alerts import OFFSET, Alerts
+from skyweave.kafka.settings import Consuming
 
 _AXIS = np.array([0.36, 0.48, 0.8])
 """A unit vector, askew so that no row of a survey's grid is at one height along it."""
 
 
-def without_rivals(alerts: Alerts, radius_arcsec: float) -> Iterator[Alerts]:
-    """Runs of the `alerts`, in none of which two messages could compete for an object."""
+def reach_arcsec(settings: Consuming) -> float | None:
+    """How far apart two alerts can be and still bear on each other, if any can."""
+    pairings = [question.pairing for _, question in _batch.matches(settings.ingest["match"], None)]
+    own = [it.radius_arcsec for it in pairings if it and it.right == settings.catalog]
+    if objects := association.asked(settings.ingest["associate"]):
+        own.append(2 * objects[0])
+    return max((radius for radius in own if radius is not None), default=None)
+
+
+def without_rivals(alerts: Alerts, reach_arcsec: float) -> Iterator[Alerts]:
+    """Runs of the `alerts`, in none of which two messages are within reach of each other."""
     offsets = alerts.table[OFFSET].to_numpy()
     first_of_message = np.searchsorted(offsets, offsets)
     # The slack is for rounding.
-    rivals = _last_neighbours(alerts, 2.001 * np.radians(radius_arcsec / 3600) + 1e-12)
+    rivals = _last_neighbours(alerts, 1.0005 * np.radians(reach_arcsec / 3600) + 1e-12)
     cuts = [0]
     for row in np.flatnonzero(rivals >= 0):
         if rivals[row] >= cuts[-1]:

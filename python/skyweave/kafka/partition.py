@@ -1,6 +1,5 @@
 """One of a consumer's partitions: where it goes on, and what it does with its messages."""
 
-import hashlib
 import json
 import logging
 
@@ -42,6 +41,8 @@ class Partition:
         if self.chain.last is None:
             return beginning
         last = self._last_stored(self.chain.last)
+        if last is None and self.chain.last_kept is not None:
+            last = self._last_stored(self.chain.last_kept)
         if self.hint != self.chain.last:
             self._hinted_offset = 0
         oldest, end = consumer.get_watermark_offsets(beginning, TIMEOUT_SECONDS)
@@ -99,22 +100,15 @@ class Partition:
 
     def to_commit(self) -> TopicPartition:
         """The offset for a monitor of lag, with a note that lets the next run find the chain."""
-        note = json.dumps([self._fingerprint(), self.chain.last])
+        note = json.dumps(self.chain.last)
         return TopicPartition(self.topic, self.number, self.offset, note)
 
     def _read_note(self, committed: TopicPartition) -> tuple[Link | None, int]:
         try:
-            fingerprint, (key, version, rows) = json.loads(committed.metadata or "")
-            hint = Link(str(key), int(version), int(rows))
+            key, version, rows = json.loads(committed.metadata or "")
+            return Link(str(key), int(version), int(rows)), committed.offset
         except (ValueError, TypeError):
             return None, 0
-        # Messages that were bad under other settings get another chance.
-        return hint, committed.offset if fingerprint == self._fingerprint() else 0
-
-    def _fingerprint(self) -> str:
-        own = self._settings
-        bearing = own.catalog, own.detection, own.keep, own.ingest, own.registry is None
-        return hashlib.sha256(repr(bearing).encode()).hexdigest()[:12]
 
     def _last_stored(self, link: Link) -> tuple[int, set[object]] | None:
         """Nothing, if the rows of that batch were taken out and their versions have expired."""

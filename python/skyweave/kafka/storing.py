@@ -5,10 +5,10 @@ from collections.abc import Callable
 
 import numpy as np
 
-from skyweave import Conflict, InvalidInput, Sky, association
+from skyweave import Conflict, InvalidInput, Sky
 from skyweave.kafka.alerts import OFFSET, Alerts, Refuse
 from skyweave.kafka.chain import Chain, Link, PlaceLost
-from skyweave.kafka.neighbours import without_rivals
+from skyweave.kafka.neighbours import reach_arcsec, without_rivals
 from skyweave.kafka.repeats import Sieve, are_stored
 from skyweave.kafka.settings import Consuming
 
@@ -38,8 +38,8 @@ class Storer:
         alerts = self._sieve.unstored(self._sieve.first_of(alerts))
         if not alerts.table.num_rows:
             return
-        reach = association.asked(self._settings.ingest["associate"])
-        for batch in without_rivals(alerts, reach[0]) if reach else [alerts]:
+        reach = reach_arcsec(self._settings)
+        for batch in [alerts] if reach is None else without_rivals(alerts, reach):
             self._store_what_is_taken(batch)
 
     def has_rival_among(self, links: list[Link]) -> bool:
