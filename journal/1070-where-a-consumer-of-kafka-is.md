@@ -45,6 +45,9 @@ An independent search then found the same of a match with the catalog itself. A 
 **That a change of settings should give bad messages another chance.** The committed offset was trusted only under the settings that had made it. If the last batch had been retracted and had expired, nothing else showed where it ended. So adding a match read the partition from its beginning, and withdrawn alerts came back.
 The offset is now always trusted, and without it the consumer goes on after the last batch that is left.
 
+**That the first copy of an alert is the one that is stored.** A round remembered the alerts that it had seen, and dropped later copies. If the store then refused the first, a corrected copy was neither stored nor reported.
+A thread now only claims its alerts while it stores them, and what is left after a refusal is compared with the store again.
+
 **That keys keep all runs apart.** They do so within one chain. A run that is paused during a restore wakes on the lost chain, and can store what its successor has stored. Whichever batch has the later version is now replaced by one without the repeats, so the two runs cannot both yield.
 
 ## Whose fault a refusal is

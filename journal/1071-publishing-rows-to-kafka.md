@@ -16,6 +16,7 @@ A broker's own publisher, made of `follow`, `receipt` and `search`, handled 87 b
 Kafka forgets such a note after a week with no commit. Beginning again from the first batch would then flood every reader, so a topic that has had messages and no note makes the publisher ask for `since`.
 
 The note has the last batch as well as the version. A version alone says nothing after the folder of a store has been swapped for an older copy, which gives the same numbers again. The publisher then goes back to the last batch that is both lower in version and older in time.
+At first a retraction moved the version on too. An independent search showed that an older copy could give that number to a new batch, which was then skipped. So only a batch moves the place.
 
 ## Speed
 

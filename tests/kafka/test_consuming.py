@@ -86,6 +86,19 @@ def test_bad_messages_go_to_their_topic_and_the_rest_go_on(site):
         assert words in reason and value == sent
 
 
+def test_a_good_copy_of_an_alert_that_is_refused_is_stored_once(site):
+    def copy(number, own_id):
+        fields = record("candidate", candid="long", ra="double", dec="double", own=["long", "null"])
+        return as_file(record("alert", candidate=fields), alert(number, own=own_id))
+
+    sent = [copy(0, 10), copy(1, None), copy(2, 12), copy(1, 11), copy(3, 13), copy(3, 13)]
+    site.broker.create("in", 2)
+    site.broker.send("in", [message for message in sent for _ in range(2)], 2)
+    with site.running("consume", associate={"radius": 1, "new_id": "own"}, **BAD) as process:
+        site.wait_for(process, site.has_read_all)
+    assert site.ids("object_id") == [10, 11, 12, 13] and set(site.bad_messages()) == {1}
+
+
 def test_a_mistake_in_a_match_blames_no_message(site):
     site.sky.ingest("stars", {"id": [1], "ra": [0.0], "dec": [2.0]})
     site.broker.create("in")

@@ -3,6 +3,7 @@
 import datetime
 import json
 import math
+import shutil
 import signal
 import subprocess
 
@@ -94,6 +95,27 @@ def test_it_repeats_nothing_after_a_stop_and_skips_nothing_after_a_kill_or_a_res
     site.sky.ingest("alerts", visit(31))
     with site.running("publish") as process:
         assert ids_once_it_has(site, process, 31)[len(before) :] == [31]
+
+
+def test_nothing_is_skipped_when_an_older_copy_gives_a_retractions_version_again(site):
+    for topic in "out", "gone":
+        site.broker.create(topic)
+    # A process of its own has surely let go of the folder before that is copied.
+    site.store = {"store": str(site.folder / "lost")}
+    (rows := site.folder / "first.csv").write_text("id,ra,dec\n1,1.0,5.0\n")
+    line = [BINARY, "ingest", "alerts", rows, "--key", "first", "--store", site.store["store"]]
+    subprocess.run(line, check=True)
+    copy = shutil.copytree(site.store["store"], site.folder / "copy")
+    with skyweave.open(site.store["store"]) as sky:
+        lost = sky.retract("alerts", "first")
+    with site.running("publish", removals_topic="gone") as process:
+        site.wait_for(process, lambda: site.broker.ends("gone") != [0])
+        stop(process)
+    site.store, site.sky = {"store": str(copy)}, skyweave.open(copy)
+    assert site.sky.ingest("alerts", visit(2)).version == lost
+    site.sky.ingest("alerts", visit(3))
+    with site.running("publish") as process:
+        assert ids_once_it_has(site, process, 3) == [1, 2, 3]
 
 
 def test_a_lost_place_is_asked_for_and_expired_matches_are_null(site):

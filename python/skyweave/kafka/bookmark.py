@@ -20,7 +20,7 @@ class Place(NamedTuple):
     version: int
     time: float
     batch: Link | None
-    """The last batch among them, by which to tell that the store is still the same."""
+    """The batch of that version, by which to tell that the store is still the same."""
 
     def in_store(self, sky: Sky, catalog: str) -> "Place":
         """This place or, if the store has lost some of what was sent, the last that it kept."""

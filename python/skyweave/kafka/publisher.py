@@ -72,10 +72,10 @@ def _send(read: _Read, place: Place, outlet: Outlet, settings: Publishing) -> Pl
             outlet.send(settings.removals_topic, removal, settings.catalog.encode())
     for key, value in batch.messages(settings.columns) if batch else ():
         outlet.send(settings.topic, value, key)
-    if not change.ends_version:
+    # Only a batch can show the next run that the store is still the same up to its version.
+    if change.retracted or not change.ends_version:
         return place
-    last = place.batch if change.retracted else Link(change.key, change.version, change.rows)
-    return Place(change.version, read.time, last)
+    return Place(change.version, read.time, Link(change.key, change.version, change.rows))
 
 
 def _removals(catalog: str, change: Change) -> Iterator[bytes]:

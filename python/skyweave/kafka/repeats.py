@@ -4,7 +4,8 @@ Offsets cannot tell that once a topic has been made again, or another program ha
 """
 
 import threading
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 
 import numpy as np
@@ -16,29 +17,43 @@ from skyweave.kafka.alerts import Alerts
 
 _SAME_PLACE_ARCSEC = 0.001
 
+_Identity = tuple[object, float, float]
+
 
 class Sieve:
-    """Lets each alert through once. It lasts for one round, whose threads share it."""
+    """Lets through only the alerts that a catalog lacks. A consumer's threads share it."""
 
     def __init__(self, sky: Sky, catalog: str) -> None:
         self._sky, self._catalog = sky, catalog
-        self._passed: set[tuple[object, float, float]] = set()
-        self._lock = threading.Lock()
+        self._claimed: set[_Identity] = set()
+        self._freed = threading.Condition()
 
-    def first_of(self, alerts: Alerts) -> Alerts:
-        """Those that have not come before in this round."""
-        ra, dec = (half.tolist() for half in alerts.degrees())
-        is_first = []
-        with self._lock:
-            for alert in zip(alerts.table[alerts.id].to_pylist(), ra, dec, strict=True):
-                is_first.append(alert not in self._passed)
-                self._passed.add(alert)
-        return alerts if all(is_first) else alerts.where(is_first)
+    @contextmanager
+    def claiming(self, alerts: Alerts) -> Iterator[None]:
+        """Waits until no other thread is storing any of these `alerts`, and keeps it so."""
+        own = set(_identities(alerts))
+        with self._freed:
+            self._freed.wait_for(lambda: self._claimed.isdisjoint(own))
+            self._claimed |= own
+        try:
+            yield
+        finally:
+            with self._freed:
+                self._claimed -= own
+                self._freed.notify_all()
 
     def unstored(self, alerts: Alerts) -> Alerts:
-        """Those that the catalog lacks."""
-        is_stored = are_stored(self._sky, self._catalog, alerts)
-        return alerts.where(~is_stored) if is_stored.any() else alerts
+        """The first copy of each that the catalog lacks."""
+        first_rows = {it: row for row, it in reversed(list(enumerate(_identities(alerts))))}
+        is_kept = np.zeros(alerts.table.num_rows, bool)
+        is_kept[list(first_rows.values())] = True
+        is_kept &= ~are_stored(self._sky, self._catalog, alerts)
+        return alerts if is_kept.all() else alerts.where(is_kept)
+
+
+def _identities(alerts: Alerts) -> list[_Identity]:
+    ra, dec = (half.tolist() for half in alerts.degrees())
+    return list(zip(alerts.table[alerts.id].to_pylist(), ra, dec, strict=True))
 
 
 def are_stored(sky: Sky, catalog: str, alerts: Alerts, at: int | None = None) -> np.ndarray:

@@ -2,6 +2,7 @@
 
 import uuid
 from collections.abc import Callable
+from functools import cache
 
 import numpy as np
 
@@ -33,14 +34,11 @@ class Storer:
 
     def store(self, alerts: Alerts) -> None:
         """Stores those of the `alerts` that the catalog lacks."""
-        if not alerts.table.num_rows:
-            return
-        alerts = self._sieve.unstored(self._sieve.first_of(alerts))
-        if not alerts.table.num_rows:
-            return
-        reach = reach_arcsec(self._settings)
-        for batch in [alerts] if reach is None else without_rivals(alerts, reach):
-            self._store_what_is_taken(batch)
+        pending, is_sound = [alerts], cache(lambda: self._are_columns_sound(alerts))
+        with self._sieve.claiming(alerts):
+            while pending:
+                if (part := pending.pop()).table.num_rows:
+                    pending += reversed(self._store_until_refused(part, is_sound))
 
     def has_rival_among(self, links: list[Link]) -> bool:
         """Whether any of these is another run's batch of the same partition."""
@@ -60,26 +58,40 @@ class Storer:
             ):
                 self._ingest(alerts.where(~repeats), f"{link.key}/mended", replaces=link.key)
 
-    def _store_what_is_taken(self, alerts: Alerts, are_columns_sound: bool = False) -> None:
-        """Halves a batch that is refused, until each message that is to blame stands alone."""
-        offsets = alerts.table[OFFSET].to_numpy()
-        self._settle(int(offsets[-1]))
-        key, catalog = self._chain.next_key(), self._settings.catalog
+    def _store_until_refused(self, alerts: Alerts, is_sound: Callable[[], bool]) -> list[Alerts]:
+        """Gives what is left to store, in order. A refused batch is halved to find the blame.
+
+        What is left is sifted again, because a later copy of an alert that was refused may be good.
+        """
+        fresh, reach = self._sieve.unstored(alerts), reach_arcsec(self._settings)
+        if not fresh.table.num_rows:
+            return []
+        for batch in [fresh] if reach is None else without_rivals(fresh, reach):
+            if (refusal := self._refusal_of(batch)) is None:
+                continue
+            offsets, suspects = alerts.table[OFFSET].to_numpy(), np.unique(batch.table[OFFSET])
+            is_left = offsets >= suspects[0]
+            if is_sound() and len(suspects) > 1:
+                is_late = offsets >= suspects[len(suspects) // 2]
+                return [alerts.where(is_left & ~is_late), alerts.where(is_late)]
+            is_bad = offsets == suspects[0] if is_sound() else is_left
+            for offset in offsets[is_bad].tolist():
+                self._refuse(offset, f"the store refuses it: {refusal}")
+            return [alerts.where(is_left & ~is_bad)]
+        return []
+
+    def _refusal_of(self, batch: Alerts) -> str | None:
+        """Adds the `batch` to the chain, or else says why the store will not have it."""
+        self._settle(batch.table[OFFSET][-1].as_py())
+        key = self._chain.next_key()
         try:
-            self._chain.last = self._ingest(alerts, key)
-            self.stored[self._chain.last] = alerts
+            self._chain.last = self._ingest(batch, key)
         except (InvalidInput, Conflict) as refusal:
-            if isinstance(refusal, Conflict) and self._sky.receipt(catalog, key):
+            if isinstance(refusal, Conflict) and self._sky.receipt(self._settings.catalog, key):
                 raise PlaceLost(f"another run has stored {key}") from None
-            messages = np.unique(offsets)
-            are_columns_sound = are_columns_sound or self._are_columns_sound(alerts)
-            if len(messages) == 1 or not are_columns_sound:
-                for offset in messages.tolist():
-                    self._refuse(offset, f"the store refuses it: {refusal}")
-                return
-            middle = int(np.searchsorted(offsets, messages[len(messages) // 2]))
-            self._store_what_is_taken(alerts.part(0, middle), True)
-            self._store_what_is_taken(alerts.part(middle, len(offsets)), True)
+            return str(refusal)
+        self.stored[self._chain.last] = batch
+        return None
 
     def _are_columns_sound(self, alerts: Alerts) -> bool:
         """Tries a batch with no rows. If even the columns of earlier alerts are refused, or there
