@@ -85,10 +85,10 @@ async fn each_of_many_gateways_is_sent_an_entry_once_though_its_calls_overlap() 
         gate.delays.lock().fill((Duration::from_millis(1), Duration::from_millis(1)));
         let (mut reached, mut count) = (Position(0), 0);
         for _ in 0..ENTRIES_EACH {
-            let (own, _, _) =
-                tokio::join!(log.append(vec![7; BYTES]), log.pin(), log.follow(reached));
-            let own = own.unwrap();
-            count += log.read(reached, own).await.unwrap().entries.len();
+            let own = log.append(vec![7; BYTES]).await.unwrap();
+            let (read, pinned) = tokio::join!(log.read(reached, own), log.pin());
+            assert!(pinned.unwrap() >= own);
+            count += read.unwrap().entries.len();
             reached = own;
         }
         (gate.answered_bytes.lock().iter().sum::<usize>(), count * BYTES)
