@@ -1,4 +1,4 @@
-//! Greeting a few nodes at a time, so that what greetings cost does not grow with the cluster.
+//! Greeting a few nodes at a time, so that greetings cost little even in a large cluster.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
