@@ -44,6 +44,7 @@ An independent search then found the same of a match with the catalog itself. A 
 
 **That a change of settings should give bad messages another chance.** The committed offset was trusted only under the settings that had made it. If the last batch had been retracted and had expired, nothing else showed where it ended. So adding a match read the partition from its beginning, and withdrawn alerts came back.
 The offset is now always trusted, and without it the consumer goes on after the last batch that is left.
+The search also showed that a committed offset is no proof of the same topic. After a move to a mirror that had given only repeats, a restart took a gap at the old offset for compaction, and skipped 5 alerts of 17. Only an offset beyond the last stored message now counts.
 
 **That the first copy of an alert is the one that is stored.** A round remembered the alerts that it had seen, and dropped later copies. If the store then refused the first, a corrected copy was neither stored nor reported.
 A thread now only claims its alerts while it stores them, and what is left after a refusal is compared with the store again.

@@ -187,6 +187,22 @@ def test_a_topic_that_is_made_again_under_a_running_consumer_is_too(site):
         site.check_stores(process, range(70))
 
 
+def test_a_restart_skips_nothing_of_a_new_topic_that_has_had_only_repeats_so_far(site):
+    for numbers in range(6), range(2):
+        site.broker.create("in")
+        site.broker.send("in", alerts(numbers))
+        with site.running("consume") as process:
+            site.wait_for(process, site.has_read_all)
+        if len(numbers) == 6:
+            site.broker.delete("in")
+    # The mark that ends this transaction is at the offset of the last stored message.
+    site.broker.send("in", alerts(range(6, 9)), in_transaction=True)
+    site.broker.send("in", alerts([9]))
+    with site.running("consume") as process:
+        site.wait_for(process, site.has_read_all)
+    assert site.ids() == list(range(10))
+
+
 def test_a_topic_that_appears_meanwhile_is_read(site):
     site.broker.create("night_1")
     site.broker.send("night_1", alerts(range(5)))

@@ -65,7 +65,8 @@ class Partition:
         (offset, ids), self._awaited = self._awaited, None
         if first.offset() != offset:
             # Compaction takes messages away. A topic that is deleted loses its committed offsets.
-            is_same = self._hinted_offset > 0
+            # One that is lower than this was committed while another topic was read from its start.
+            is_same = self._hinted_offset > offset
         else:
             found = alerts_in([first], self._settings, lambda *_: None)
             is_same = any(ids.intersection(it.table[it.id].to_pylist()) for it in found)
