@@ -6,6 +6,7 @@
 pub mod compiling;
 pub mod lane;
 pub mod peers;
+mod pool;
 pub mod shelf;
 pub mod stagger;
 pub mod telemetry;

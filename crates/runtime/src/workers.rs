@@ -14,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::lane::{Lane, thread_cpu_time};
+use crate::pool::Pool;
 use crate::telemetry::processor_time;
 
 /// Room for three of the largest visits at once.
@@ -30,6 +31,9 @@ const BACKGROUND_NICENESS: i32 = 5;
 
 /// Planning SQL recurses as deep as a statement is nested.
 const ASIDE_STACK_BYTES: usize = 32 << 20;
+
+/// A server's blocking threads, for each priority.
+static POOLS: [Pool; 2] = [const { Pool::new(Duration::from_secs(5)) }; 2];
 
 /// The threads of [`Workers::aside`], and their process. A forked child has none of its parent's.
 static ASIDE: Mutex<Option<(u32, &Runtime)>> = Mutex::new(None);
@@ -174,6 +178,10 @@ impl Threads {
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         match self {
+            // Only a server has the same runtimes for as long as it lives.
+            Self::Pooled if Priority::is_divided() => {
+                POOLS[priority as usize].run(&priority.runtime(), work).await
+            }
             Self::Pooled => {
                 priority.runtime().spawn_blocking(work).await.map_err(Error::internal)?
             }
