@@ -506,7 +506,7 @@ fn sweep(
     // An earlier ledger needs what is about to go, so none may ever be accepted again.
     log.confirm_to_store()?;
     store.keep_position(state.position.0)?;
-    store.sweep_with_rests(fence, kept, purged.0, |_| !abandoned.is_cancelled()).map(drop)
+    store.sweep_with_rests([fence; 2], kept, purged.0, |_| !abandoned.is_cancelled()).map(drop)
 }
 
 fn live_in(state: &State) -> BTreeSet<SegmentId> {

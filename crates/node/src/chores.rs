@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::StorageNode;
-use super::yielding::in_portions;
+use super::yielding::{in_portions, too_young_to_rewrite};
 
 /// While visits come, a node rests this many times as long as each errand took.
 const REST_PER_COPY: u32 = 1;
@@ -103,7 +103,10 @@ impl StorageNode {
         let (visits, peaks) = (self.visits.clone(), self.peaks.clone());
         let sweep = move || {
             let is_thorough = purged.0 > 0 && sweeping.may_be_thorough(&visits, fence);
-            let (mut next_rest, mut is_whole) = (sweeping.begin(&visits, store.usage()), true);
+            let usage = store.usage();
+            let young =
+                if is_thorough { fence } else { too_young_to_rewrite(&visits, usage, fence) };
+            let (mut next_rest, mut is_whole) = (sweeping.begin(&visits, usage), true);
             let goes_on = |progress| {
                 let rest = next_rest(progress).filter(|_| !(is_thorough && visits.are_coming()));
                 is_whole = rest.map(|time| workers.pause(time.max(peaks.pause()))).is_some();
@@ -111,7 +114,7 @@ impl StorageNode {
             };
             let (kept, purged) =
                 (BTreeSet::from_iter(kept.iter()), if is_thorough { purged.0 } else { 0 });
-            let freed = store.sweep_with_rests(fence, &kept, purged, goes_on)?;
+            let freed = store.sweep_with_rests([fence, young], &kept, purged, goes_on)?;
             drop(next_rest);
             if is_thorough && is_whole {
                 sweeping.last_thorough = Some(fence);

@@ -30,6 +30,9 @@ const MOST_SWEEPS_CUT_SHORT: u32 = 4;
 /// A thorough sweep copies whole files to be rid of a few rows, so there is at most one a day.
 const SECONDS_BETWEEN_THOROUGH_SWEEPS: u64 = 86_400;
 
+/// A group's log segments share a pack, and are flushed up to about this far apart.
+const SECONDS_FOR_A_PACK_TO_DIE: u64 = 30;
+
 /// When this node last worked for a visit.
 #[derive(Default)]
 pub(super) struct Visits(parking_lot::Mutex<Option<Instant>>);
@@ -85,6 +88,17 @@ pub(super) fn in_portions<T>(items: Vec<T>, bytes: impl Fn(&T) -> usize) -> Vec<
     portions
 }
 
+/// The first epoch whose packs a sweep should not rewrite. While visits come, what is left in such a
+/// pack is mostly dead by the next sweep, which then only has to delete it.
+pub(super) fn too_young_to_rewrite(visits: &Visits, usage: Usage, fence: Epoch) -> Epoch {
+    let can_wait = visits.are_coming() && has_room(usage);
+    Epoch(fence.0.saturating_sub(if can_wait { SECONDS_FOR_A_PACK_TO_DIE } else { 0 }))
+}
+
+fn has_room(usage: Usage) -> bool {
+    usage.stored_bytes < usage.free_bytes
+}
+
 /// How sweeps give way. A disk that is told of freed blocks can stall at a rate that it writes with ease.
 #[derive(Default)]
 pub(super) struct Sweeping {
@@ -107,7 +121,7 @@ impl Sweeping {
         visits: &Visits,
         usage: Usage,
     ) -> impl FnMut(Progress) -> Option<Duration> {
-        let has_room = usage.stored_bytes < usage.free_bytes;
+        let has_room = has_room(usage);
         if !visits.are_coming() {
             self.cut_short = 0;
         }
@@ -163,6 +177,18 @@ mod tests {
         assert_eq!(three_writes_ms(1_000_000).await, 201);
         sleep(LULL).await;
         assert_eq!(three_writes_ms(1_000_000).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn young_packs_wait_to_be_rewritten_only_while_visits_come_and_there_is_room() {
+        let visits = Visits::default();
+        let young = |free_bytes| {
+            let usage = Usage { stored_bytes: 100, free_bytes, unchecked_bytes: 0 };
+            too_young_to_rewrite(&visits, usage, Epoch(100)).0
+        };
+        assert_eq!(young(200), 100);
+        visits.note();
+        assert_eq!([200, 100].map(young), [70, 100]);
     }
 
     #[test]

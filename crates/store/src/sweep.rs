@@ -30,16 +30,18 @@ impl Store {
     ///
     /// A pack that gives any trouble is left as it is, for the next sweep.
     pub fn sweep(&self, fence: Epoch, keep: &BTreeSet<SegmentId>) -> Result<u64> {
-        self.sweep_with_rests(fence, keep, 0, |_| true)
+        self.sweep_with_rests([fence; 2], keep, 0, |_| true)
     }
 
     /// The same, but between packs it calls `rest`, which says whether to go on.
     ///
     /// A pack whose [mark](crate::StagingId::mark) is below `purged` may have rows that their owner
     /// wants gone. It is rewritten however little of it is dead.
+    ///
+    /// A pack from the epoch `young` or later is deleted if all of it is dead, but is not rewritten.
     pub fn sweep_with_rests(
         &self,
-        fence: Epoch,
+        [fence, young]: [Epoch; 2],
         keep: &BTreeSet<SegmentId>,
         purged: u64,
         mut rest: impl FnMut(Progress) -> bool,
@@ -62,7 +64,11 @@ impl Store {
                 old.push((name, notes));
             }
         }
-        old.retain(|(name, notes)| sweep.verdict(*name, notes) != Verdict::Leave);
+        old.retain(|(name, notes)| match sweep.verdict(*name, notes) {
+            Verdict::Delete => true,
+            Verdict::Rewrite => name.epoch < young,
+            Verdict::Leave => false,
+        });
         // Deleting comes first, because it makes the room that rewriting needs.
         old.sort_by_cached_key(|(name, notes)| sweep.verdict(*name, notes));
         let mut freed_bytes = 0;

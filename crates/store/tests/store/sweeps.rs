@@ -38,6 +38,14 @@ fn a_pack_is_rewritten_only_when_over_an_eighth_is_dead_or_the_dead_part_is_dama
 }
 
 #[test]
+fn a_young_pack_is_deleted_but_not_rewritten() {
+    let real = Real::new();
+    let _ = [(1, 0..2), (2, 100..102), (2, 200..202)].map(|(epoch, all)| real.pack(epoch, all));
+    real.store.sweep_with_rests([Epoch(3), Epoch(2)], &ids([1, 101]), 0, |_| true).unwrap();
+    assert_eq!(readable(&real.store, 0..202), [1, 100, 101]);
+}
+
+#[test]
 fn a_copy_goes_only_for_a_sound_one_that_is_no_older() {
     for (epochs, spoiled, left) in [
         ([1, 2], None, [false, true]),
