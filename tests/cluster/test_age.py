@@ -3,6 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
+import skyweave
 from tests.local_cluster import Cluster, eventually
 
 ROWS_PER_CELL = 20_000
@@ -35,3 +36,17 @@ def test_a_hundred_cells_worth_of_visits_add_no_cell_to_their_field(tmp_path):
         # One nearly empty cell at the edge does split, and has all its rows in one quarter.
         # It is counted twice until its old segments have been divided.
         eventually(lambda: cells() == first)
+
+
+def test_small_visits_that_are_flushed_together_split_no_more_than_each_would(tmp_path):
+    def patch(rows, centre):
+        ra, dec = np.random.default_rng(1).uniform(-0.2, 0.2, (2, rows))
+        return pa.table({"id": np.arange(rows), "ra": centre + ra, "dec": dec})
+
+    with skyweave.open(tmp_path, rows_per_cell=4000) as sky:
+        # These lie in two neighbouring cells of a field's size, and cut the sky down to those.
+        sky.ingest("stars", pa.concat_tables([patch(3000, 1.4), patch(3000, 4.2)]))
+        for number in range(100):
+            sky.ingest("visits", patch(100, 1.4), key=str(number), associate=skyweave.Associate(1))
+        cells = {catalog.name: catalog.cells for catalog in sky.catalogs()}
+        assert cells == {"stars": 2, "visits": 1, "visits@objects": 1}

@@ -36,23 +36,40 @@ struct Share {
     bytes: u64,
 }
 
+/// The most log segments that lie over one place in `cell`, given those of each of their `homes`.
+fn layers(homes: &BTreeMap<Cell, Vec<usize>>, cell: Cell) -> u64 {
+    let around = cell.ancestors().filter_map(|larger| homes.get(&larger));
+    let within = homes.range(cell..).take_while(|(home, _)| cell.contains(**home));
+    let most_within = within.map(|(_, logs)| logs.len()).max().unwrap_or(0);
+    (around.map(Vec::len).sum::<usize>() + most_within).max(1) as u64
+}
+
 /// What each cell may get from `logs`, once the tiling has been refined for their rows.
 fn shares(
-    logs: &[Segment],
+    Due { catalog, logs, .. }: &Due,
     margin: Radius,
     state: &State,
     policy: Option<TilingPolicy>,
 ) -> Vec<(Cell, Share)> {
-    let index = SegmentIndex::from_iter(logs.iter().cloned());
-    let new_rows = |cell| index.estimate_rows(cell).max(index.overlaps(cell).into());
-    let other_rows = |cell| state.estimate_rows(cell).saturating_sub(new_rows(cell));
-    let refined = policy.map(|policy| policy.refine(&state.tiling, new_rows, other_rows));
-    let tiling = refined.as_ref().unwrap_or(&state.tiling);
-
     let mut homes: BTreeMap<Cell, Vec<usize>> = BTreeMap::new();
     for (number, log) in logs.iter().enumerate() {
         log.homes().iter().for_each(|&home| homes.entry(home).or_default().push(number));
     }
+
+    // Visits that were too thin to split a cell must not do so by being flushed together. So what is
+    // new is one layer of the log segments. See journal/1052-a-flush-splits-no-more-than-a-visit.md.
+    let index = SegmentIndex::from_iter(logs.iter().cloned());
+    let all_rows = |cell| index.estimate_rows(cell).max(index.overlaps(cell).into());
+    let new_rows = |cell| all_rows(cell).div_ceil(layers(&homes, cell));
+    let other_rows = |cell| {
+        // Each layer of the states of objects, or of their tombstones, hides the one before.
+        let lasting =
+            if catalog.is_tallied() || catalog.is_tombstones() { 0 } else { all_rows(cell) };
+        state.estimate_rows(cell).max(lasting).saturating_sub(new_rows(cell))
+    };
+    let refined = policy.map(|policy| policy.refine(&state.tiling, new_rows, other_rows));
+    let tiling = refined.as_ref().unwrap_or(&state.tiling);
+
     let mut shares: BTreeMap<Cell, Share> = BTreeMap::new();
     for (home, numbers) in homes {
         let around = home.surroundings(margin.angle()).flat_map(|near| tiling.cells_in(near));
@@ -79,7 +96,7 @@ impl Keeper {
         let (shape, layout) = (logs[0].shape, catalog.layout_of(logs[0].shape).clone());
         let packing = layout.compressed();
         staging.pack_with(move |_| packing);
-        let (shares, state) = self.place_shares(logs, layout.margin, state).await?;
+        let (shares, state) = self.place_shares(due, layout.margin, state).await?;
         let named = |(number, (cell, share)): (u32, (Cell, Share))| {
             ((cell, staging.id.segment(number)), share.logs)
         };
@@ -119,19 +136,19 @@ impl Keeper {
         Ok(())
     }
 
-    /// The cells that may get rows of `logs`, and a state in which they all have nodes.
+    /// The cells that may get rows of what is `due`, and a state in which they all have nodes.
     async fn place_shares(
         &self,
-        logs: &[Segment],
+        due: &Due,
         margin: Radius,
         mut state: State,
     ) -> Result<(Vec<(Cell, Share)>, State)> {
         let share_out = async |state: State, policy| {
-            let logs = logs.to_vec();
+            let due = due.clone();
             self.view
                 .workers
                 .lane(true)
-                .compute(move || Ok(shares(&logs, margin, &state, policy)))
+                .compute(move || Ok(shares(&due, margin, &state, policy)))
                 .await
         };
         let are_placed = |shares: &[(Cell, Share)], state: &State| {
