@@ -10,6 +10,7 @@
 //! can have its row. journal/0910-hiding-rows-with-tombstones.md has the other designs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -184,6 +185,10 @@ impl Catalog {
     fn needs(&self, tombstones: &Segment) -> bool {
         // The rows of a log segment are yet to be copied into the margins around them.
         let logs = self.segments.tail_near(tombstones.cell, self.layout.margin.angle());
+        // Its flush looks only at the cells around it, so it must hold back no other tombstones.
+        let overlaps = |cell: Cell| shared(cell, Some(tombstones.cell)).is_some();
+        let logs =
+            logs.filter(|&log| self.cells_around(slice::from_ref(log)).into_iter().any(overlaps));
         let mut near = self.segments.cut_overlapping(tombstones.cell).chain(logs);
         near.any(|segment| segment.may_be_hidden_by(tombstones))
     }
@@ -260,5 +265,38 @@ impl State {
         if let Some((owner, log)) = catalog.zip(progress.numbered(log)) {
             self.catalogs.hide_in(owner, log.versions).segments.insert(log);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skyweave_store::StagingId;
+
+    use super::*;
+    use crate::Logged;
+
+    #[test]
+    fn a_log_segment_holds_back_just_the_tombstones_that_its_flush_will_look_at() {
+        let layout = Arc::new(Layout::of_objects(Radius::USUAL_MARGIN, true));
+        let none = arrow::array::RecordBatch::new_empty(layout.schema.clone());
+        let segment = |cell, version| Segment {
+            versions: Versions { oldest: Version(version), newest: Version(version) },
+            ..Segment::saved(StagingId::fresh().segment(0), cell, &none)
+        };
+        let tombstones = segment(Cell::new(2, 82).unwrap(), 2);
+        let mut held_back = 0;
+        for home in (0..12 << 10).map(|index| Cell::new(7, index << 4).unwrap()) {
+            let logged = Logged { footprint: vec![home], ..Logged::default() };
+            let log = Segment { log: Some(logged.into()), ..segment(home, 1) };
+            let mut catalog = Catalog::new("objects", Version(1), layout.clone());
+            catalog.segments.insert(log.clone());
+            let around = catalog.cells_around(&[log]);
+            let is_looked_at = around.iter().any(|&cell| tombstones.cell.contains(cell));
+            let is_needed = catalog.needs(&tombstones);
+            assert!(is_looked_at || !is_needed, "{home:?}");
+            assert!(is_needed || !tombstones.cell.contains(home), "{home:?}");
+            held_back += usize::from(is_needed);
+        }
+        assert!(held_back >= 64);
     }
 }
