@@ -27,4 +27,4 @@ Each row is one run of `bench camera` on five nodes and two gateways, loading an
 | quick build, one core each, 95 a second for 80 s | 4 s | 574,000 | 17.0, 28.2 | 146,000 | 341, 274 |
 | the same, at the same time, with the limit of 256 MiB | 60 s | 379,000 | 15.5, 27.0 | 108,000 | 323, 261 |
 
-The first two runs fell behind and had batches refused, so only the last two are a fair pair. In those, the nodes had a third fewer faults and 6% less processor time.
+The limit of 512 MiB was not timed against that of 256. The first two runs fell behind and had batches refused, so only the last two are a fair pair. In those, the nodes had a third fewer faults and 6% less processor time.

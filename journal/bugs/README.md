@@ -775,6 +775,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Three more decisions were made on a stale state](three_more_decisions_on_a_stale_state.md)
 - [pandas got a bare integer for a time inside a structure](time_in_a_structure_becomes_an_integer.md)
 - [Times met constants in the wrong unit](times_meet_constants_in_the_wrong_unit.md)
+- [An expired tombstone was kept for ever](tombstone_outlives_a_distant_log.md)
 - [`TRUNCATE(16.06, 2)` was 16.05](truncate_changes_a_value_that_has_no_more_places.md)
 - [A node confirmed copies for its dead twin](twin_confirms_a_copy_for_a_dead_node.md)
 - [A copy with other positions shared its store's place, and was restored instead of it](twins_back_up_displaces_the_stores_own.md)
