@@ -42,6 +42,8 @@ The first would have taken nearly a whole core at 8,000 alerts a second. It also
 | 115 | 1 | 5,048 | 6,310 | 65, 100, 553 |
 | 115 | 2 | 4,609 | 7,539 | 59, 99, 524 |
 | 217, with the last row of the table above | 2 | 3,206 | 5,621 | 62, 101, 539 |
+| 228, with an optimised client too | 2 | 4,009 | 7,468 | 54, 95, 538 |
+| 265, likewise | 2 | 4,527 | 7,399 | 53, 88, 495 |
 
 So the target of 8,000 was not shown. The publisher is the first limit, because it is one process. Making and sending the messages takes about 45 of its 100 µs. We take the rest to be its four calls for each batch.
 We guessed that fewer calls into Arrow would spare it waits for the GIL. The last run could not show that, under twice the load. The gain is real only for small batches, as the table of JSON shows.
