@@ -40,6 +40,8 @@ The second also had [the changes to flushes and sweeps](1052-a-flush-splits-no-m
 | a member, after | 16 | 25 | 28 | 29 | 29 | 29 | 30 |
 | all disks at their fullest, after | 826 | 816 | 1,180 | 1,027 | 1,016 | 1,295 | 1,014 |
 
+No batch failed. The benchmark knows nothing of retention, so its check reported 52,000 mistakes on both builds. Its examples were all of missing earlier detections or stored rows, and this run says nothing about answers.
+
 A node takes a third less, and its threads no longer creep up. The nodes had 15% fewer page faults, and the same processor time. The machine was too full for the waits to mean anything.
 A gateway's allocations still rose by about 0.3 MiB a minute at the end, and we did not find out with what. The retention keeps the data level, so this run does not show what a growing catalog adds to the open packs.
 
