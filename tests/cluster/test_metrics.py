@@ -35,6 +35,8 @@ def test_small_batches_are_counted_as_they_are_grouped_and_flushed(lone):
     assert cluster.counter("skyweave_groups_total") == 7
     assert cluster.counter("skyweave_grouped_batches_total") == 7
     assert cluster.counter("skyweave_direct_visits_total") == 0
+    assert cluster.counts("skyweave_copies_due_total")['node="node-0"'] >= 8
+    assert cluster.counts("skyweave_copies_missed_total") == {'node="node-0"': 0}
     eventually(lambda: cluster.counter("skyweave_logs_flushed_total") == 7)
     for gauge in "skyweave_tail_segments", "skyweave_tail_bytes":
         eventually(lambda gauge=gauge: cluster.counter(gauge) == 0)

@@ -28,6 +28,13 @@ HEALTHY = {
 MEMBERS_DOWN = dict.fromkeys(each("skyweave_ledger_member_up", "member", MEMBERS), 0)
 NODE_DOWN = {'skyweave_node_up{node="n1"}': 0}
 
+
+def missing(percent, nodes):
+    """The `nodes` miss so many of each hundred copies."""
+    due = dict.fromkeys(each("skyweave_copies_due_total", "node", NODES), 100)
+    return due | dict.fromkeys(each("skyweave_copies_missed_total", "node", nodes), percent)
+
+
 # A counter rises by its number each minute. Any series that is not in HEALTHY is otherwise 0.
 FAULTS = {
     "NoQuorum": {**MEMBERS_DOWN, "skyweave_serving": 0},
@@ -35,7 +42,7 @@ FAULTS = {
     "GatewayNotServing": {"skyweave_serving": 0},
     "MergesDisagree": {"skyweave_merges_disagreed_total": 1},
     "GatewayDown": {"up": 0},
-    "NodeDown": {**NODE_DOWN, "skyweave_stand_ins_total": 5},
+    "NodeDown": NODE_DOWN | missing(100, ["n1"]),
     "LedgerMemberDown": {'skyweave_ledger_member_up{member="b"}': 0},
     "EndangeredSegments": {"skyweave_endangered_segments": 40},
     "FaultyDisk": {'skyweave_disk_faulty{node="n1"}': 1},
@@ -49,7 +56,7 @@ FAULTS = {
     "MergesUnseen": {"skyweave_merges_unseen_total": 1},
     "CollectionHeldUp": {"skyweave_held_up_seconds": 1201},
     "Overloaded": {'skyweave_overloads_total{node="n1"}': 5},
-    "StandIns": {"skyweave_stand_ins_total": 5},
+    "StandIns": missing(30, ["n2"]),
     "Unhealthy": {"skyweave_healthy": 0},
 }
 
@@ -97,6 +104,10 @@ def test_a_fault_fires_its_rule_alone_and_once_however_many_gateways_see_it(name
 def test_a_gateway_that_is_cut_off_is_blamed_and_the_cluster_is_not(tmp_path):
     fault = {**MEMBERS_DOWN, **NODE_DOWN, "skyweave_serving": 0, "skyweave_unreachable_segments": 9}
     judge(tmp_path, night(fault, seen_by=["g2"]), firing(30, GatewayNotServing=1))
+
+
+def test_a_busy_night_on_which_every_node_misses_a_few_copies_fires_nothing(tmp_path):
+    judge(tmp_path, night({**missing(5, NODES), "skyweave_stand_ins_total": 10}), firing(48))
 
 
 def test_a_recorded_sum_is_not_multiplied_by_the_gateways(tmp_path):

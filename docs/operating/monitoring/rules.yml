@@ -165,12 +165,13 @@ groups:
 
       - alert: SkyweaveStandIns
         expr: >-
-          max by (job) (increase(skyweave_stand_ins_total[2m])) > 0
-          unless on (job) job_node:skyweave_node_up:avg < 0.5
+          sum by (job, node) (increase(skyweave_copies_missed_total[2m]))
+          > 0.25 * sum by (job, node) (increase(skyweave_copies_due_total[2m]))
+          unless on (job, node) job_node:skyweave_node_up:avg < 0.5
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "No node is down, but copies keep going to stand-ins. Some node is slow or full."
+          summary: "Node {{ $labels.node }} is up, but its copies keep going to stand-ins. It is slow or full."
 
       - alert: SkyweaveUnhealthy
         expr: min by (job) (skyweave_healthy) == 0

@@ -7,6 +7,7 @@ use skyweave_ledger::{Entry, Outcome, Replacement, Segment, State, Swap, WriteEr
 
 use super::Stager;
 use super::staging::{Fate, Staging};
+use super::stand_ins::count_missed_copies;
 
 /// Nodes may fail during a renewal too. After so many, the sender had better begin again.
 const MOST_RENEWALS: usize = 3;
@@ -25,6 +26,9 @@ impl Stager {
             let refusal = match self.roster.propose(&entry.clone().since(since)).await {
                 Ok((outcome, state)) => {
                     staging.meet(Fate::Committed(state.position));
+                    if let Entry::Publish(publish) = &entry {
+                        count_missed_copies(&state, publish.segments());
+                    }
                     return Ok((outcome, state));
                 }
                 Err(WriteError::Refused(refusal)) => refusal,

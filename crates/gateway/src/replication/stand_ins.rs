@@ -1,11 +1,31 @@
 //! Choosing the nodes for a segment's copies, by either route: its cell's own, or else stand-ins.
 
-use skyweave_ledger::{Members, NodeId, Nodes, Placement};
+use std::collections::BTreeMap;
+
+use skyweave_ledger::{Members, NodeId, Nodes, Placement, Segment, State};
 use skyweave_protocol::{Chain, Stop};
 use skyweave_sky::Cell;
 
 /// With these, a chain outlives the loss of a rack and a node.
 const SPARES: usize = 2;
+
+/// Counts, for each node, how many of the `segments` belong on it, and how many of those it has not got.
+/// On a busy cluster every node misses a few. One that is slow or full misses most.
+pub(super) fn count_missed_copies<'a>(state: &State, segments: impl Iterator<Item = &'a Segment>) {
+    let mut counts = BTreeMap::<NodeId, (u64, u64)>::new();
+    for segment in segments {
+        for node in state.own_nodes(segment).unwrap_or_default() {
+            let (due, missed) = counts.entry(node).or_default();
+            *due += 1;
+            *missed += u64::from(segment.holders.iter().all(|holder| holder.node != node));
+        }
+    }
+    for (node, (due, missed)) in counts {
+        let label = [("node", state.members.get(node).name.clone())];
+        metrics::counter!("skyweave_copies_due_total", &label).increment(due);
+        metrics::counter!("skyweave_copies_missed_total", &label).increment(missed);
+    }
+}
 
 /// Chooses the nodes for the copies of one cell's segments.
 pub(crate) struct Chooser<'a, IsSuspect> {
