@@ -23,7 +23,6 @@ BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
 HEAVY = {
-    "paused_reader_on_a_slow_line_keeps_its_place",
     "queries_time_out_under_a_flood",
 }
 
