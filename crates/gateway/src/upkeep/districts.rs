@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use skyweave_ledger::{Catalog, Segment, State, district_of};
-use skyweave_protocol::Backoff;
+use skyweave_protocol::{Backoff, Priority};
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 use tokio::time::Instant;
@@ -59,8 +59,8 @@ const PUT_OFF_FOR: Duration = Duration::from_secs(15);
 pub(super) struct Due {
     pub(super) catalog: Catalog,
     pub(super) logs: Vec<Segment>,
-    /// Whether the tail is so long that this must not give way to visits.
-    pub(super) is_pressing: bool,
+    /// That of the log segment which made this gateway take them on. A backlog's is low.
+    pub(super) written_at: Priority,
     /// How often this gateway has failed to flush the oldest.
     pub(super) failures: u32,
 }
@@ -69,7 +69,7 @@ impl Due {
     pub(super) fn new<'a>(catalog: &Catalog, logs: impl Iterator<Item = &'a Segment>) -> Self {
         let mut logs = Vec::from_iter(logs.cloned());
         logs.sort_by_key(|log| log.versions.oldest);
-        Self { catalog: catalog.clone(), logs, is_pressing: false, failures: 0 }
+        Self { catalog: catalog.clone(), logs, written_at: Priority::High, failures: 0 }
     }
 
     /// The same log segments in even parts, each of which has one set of columns and fits in one
@@ -105,8 +105,8 @@ impl Due {
 /// What a gateway remembers about the tails.
 #[derive(Default)]
 pub(super) struct Waiting {
-    /// The log segments that this gateway wrote.
-    pub(super) own: BTreeSet<SegmentId>,
+    /// The log segments that this gateway wrote, and at what priority.
+    pub(super) own: BTreeMap<SegmentId, Priority>,
     seen: HashMap<SegmentId, Seen>,
     /// The oldest log segment of each flush that is due, from any gateway, and since when it has been.
     due_since: BTreeMap<SegmentId, Instant>,
@@ -161,17 +161,15 @@ impl Waiting {
         let (now, patience) = (Instant::now(), upkeep.flush_after);
         let (earlier, mut begun) = (std::mem::take(&mut self.due_since), Vec::new());
         for catalog in state.catalogs.iter() {
-            let limits = TailLimits::of(state, upkeep);
             let mut piles = self.piles(state, catalog, patience);
-            let backlog = limits.backlog(piles.iter().map(Pile::size));
-            hurry(&mut piles, limits);
+            hurry(&mut piles, TailLimits::of(state, upkeep));
             for Pile { mut logs, .. } in piles.into_iter().filter(|pile| pile.is_due) {
                 logs.sort_by_key(|log| log.versions.oldest);
                 let since = *earlier.get(&logs[0].id).unwrap_or(&now);
                 self.due_since.insert(logs[0].id, since);
                 let turn = (now - since).div_duration_f64(patience.max(SHORTEST_TURN)) as usize;
-                let is_ours = self.own.contains(&logs[turn % logs.len()].id)
-                    || (is_steward && now - since >= patience);
+                let own = self.own.get(&logs[turn % logs.len()].id).copied();
+                let is_ours = own.is_some() || (is_steward && now - since >= patience);
                 let Seen { failures, backoff, .. } = self.seen[&logs[0].id];
                 let is_under_way = logs.iter().any(|log| self.seen[&log.id].is_under_way);
                 if is_ours && !is_under_way && backoff.left().is_zero() {
@@ -179,7 +177,7 @@ impl Waiting {
                         self.seen.entry(log.id).and_modify(|seen| seen.is_under_way = true);
                     }
                     let due = Due::new(catalog, logs.into_iter());
-                    begun.push(Due { is_pressing: backlog.is_pressing(), failures, ..due });
+                    begun.push(Due { written_at: own.unwrap_or(due.written_at), failures, ..due });
                 }
             }
         }
@@ -201,7 +199,7 @@ impl Waiting {
         let seen = |log: &Segment| self.seen.get(&log.id).copied().unwrap_or_else(|| new(log));
         all.extend(tails().flatten().map(|log| (log.id, seen(log))));
         self.seen = all;
-        self.own.retain(|log| self.seen.contains_key(log));
+        self.own.retain(|log, _| self.seen.contains_key(log));
     }
 
     /// The tail of `catalog`, as it would be flushed now.

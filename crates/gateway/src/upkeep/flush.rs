@@ -106,7 +106,7 @@ impl Keeper {
         let recipe = Recipe { layout, shape, places, old, new, purged, purged_through, sifting };
 
         // Each step keeps what the last has done, and only its priority may differ.
-        let priority = || self.flushing.priority(due.is_pressing);
+        let priority = || self.priority_of(due);
         let checked = async {
             let steps =
                 Steps::new(&self.view.roster, state.clone(), (recipe, sources), due.failures);

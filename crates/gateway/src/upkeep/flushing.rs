@@ -19,20 +19,23 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::Keeper;
 use super::districts::{Due, Waiting};
+use crate::view::debt::{Backlog, TailLimits};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// The nodes do the work, so this only keeps a gateway from asking for very much at once.
-const FLUSHES_AT_ONCE: usize = 8;
+/// The first is for the rows of live batches, and the second for those of backlogs.
+const FLUSHES_AT_ONCE: [usize; 2] = [8, 4];
 
 /// A flush gives way to visits, so it is slow on a node that they fill. Once one has taken this long,
 /// its remaining steps have their priority, and for a while so have all other flushes.
+/// That is not so for a backlog's rows, which wait in their sender instead.
 const LONGEST_GIVING_WAY: Duration = Duration::from_secs(3);
 const PRESSING_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) struct Flushing {
     pub(super) waiting: Mutex<Waiting>,
-    turns: Semaphore,
+    turns: [Semaphore; 2],
     /// When a flush last gave way for too long.
     last_starved: Mutex<Option<Instant>>,
 }
@@ -40,32 +43,36 @@ pub(crate) struct Flushing {
 impl Default for Flushing {
     fn default() -> Self {
         let (waiting, last_starved) = Default::default();
-        Self { waiting, turns: Semaphore::new(FLUSHES_AT_ONCE), last_starved }
+        Self { waiting, turns: FLUSHES_AT_ONCE.map(Semaphore::new), last_starved }
     }
 }
 
 impl Flushing {
     /// Notes that this gateway wrote `log`, which the ledger has now.
     pub(crate) fn note_own(&self, log: SegmentId) {
-        self.waiting.lock().own.insert(log);
+        self.waiting.lock().own.insert(log, Priority::current());
     }
 
-    /// The priority of a flush's next step.
-    pub(super) fn priority(&self, is_pressing: bool) -> Priority {
-        let was_starved = self.last_starved.lock().is_some_and(|at| at.elapsed() < PRESSING_FOR);
-        if is_pressing || was_starved { Priority::High } else { Priority::Low }
+    /// The priority of the next step of a flush, if its catalog has such a `tail`.
+    fn priority(&self, written_at: Priority, tail: Backlog) -> Priority {
+        let was_starved = written_at == Priority::High
+            && self.last_starved.lock().is_some_and(|at| at.elapsed() < PRESSING_FOR);
+        if tail.is_pressing(written_at) || was_starved { Priority::High } else { Priority::Low }
     }
 
     /// Runs a `flush` to its end in its turn, and notes if it gave way for too long.
     async fn in_turn<T>(
         &self,
-        is_pressing: bool,
+        written_at: Priority,
+        priority: impl FnOnce() -> Priority,
         flush: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let _turn = self.turns.acquire().await.map_err(Error::internal)?;
+        let _turn = self.turns[written_at as usize].acquire().await.map_err(Error::internal)?;
         let mut flush = Box::pin(flush);
-        if self.priority(is_pressing) == Priority::Low {
-            if let Ok(flushed) = timeout(LONGEST_GIVING_WAY, &mut flush).await {
+        if priority() == Priority::Low {
+            if written_at == Priority::Low {
+                return flush.await;
+            } else if let Ok(flushed) = timeout(LONGEST_GIVING_WAY, &mut flush).await {
                 return flushed;
             }
             *self.last_starved.lock() = Some(Instant::now());
@@ -76,6 +83,14 @@ impl Flushing {
 }
 
 impl Keeper {
+    /// The priority of the next step of a flush, by its catalog's tail as that is now.
+    pub(super) fn priority_of(&self, due: &Due) -> Priority {
+        let state = self.view.roster.ledger.known();
+        let catalog = state.catalogs.iter().find(|it| it.id() == due.catalog.id());
+        let limits = TailLimits::of(&state, &self.view.settings.upkeep);
+        self.flushing.priority(due.written_at, limits.used_by(catalog.unwrap_or(&due.catalog)))
+    }
+
     /// Flushes the log segments that are due, for as long as the process lives.
     pub(crate) async fn keep_flushing(self: &Arc<Self>, is_steward: &AtomicBool) {
         let (waiting, upkeep) = (&self.flushing.waiting, &self.view.settings.upkeep);
@@ -94,10 +109,12 @@ impl Keeper {
     /// Each part is committed by itself, whatever becomes of the others. The oldest comes last, for
     /// until then the other gateways leave all these log segments alone.
     async fn flush_in_parts(self: &Arc<Self>, due: Due) {
+        let (written_at, priority) = (due.written_at, || self.priority_of(&due));
         let stage = |part: Due| {
-            let (keeper, is_pressing) = (self.clone(), part.is_pressing);
+            let keeper = self.clone();
             let stage = async move { keeper.stage_flush(&part).await };
-            self.flushing.in_turn(is_pressing, async { start_at(Priority::High, stage).await })
+            let staged = async { start_at(Priority::High, stage).await };
+            self.flushing.in_turn(written_at, priority, staged)
         };
         let commit = |staged| start_at(Priority::High, self.clone().commit_flush(staged));
         let mut parts = due.in_parts().into_iter();
@@ -133,18 +150,33 @@ mod tests {
 
     use super::*;
 
+    /// Whether each of the two steps of a slow flush is pressing, while this part of the tail is used.
+    async fn pressed(flushing: &Flushing, written_at: Priority, used: f64) -> [bool; 2] {
+        let priority = || flushing.priority(written_at, Backlog(used));
+        let two_steps = async {
+            let first = priority();
+            sleep(2 * LONGEST_GIVING_WAY).await;
+            Ok([first, priority()].map(|step| step == Priority::High))
+        };
+        flushing.in_turn(written_at, priority, two_steps).await.unwrap()
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_flush_that_visits_starve_goes_on_but_stops_giving_way_for_a_while() {
-        let (flushing, mut pressed) = (Flushing::default(), Vec::new());
+        let (flushing, mut all) = (Flushing::default(), Vec::new());
         for rest in [Duration::ZERO, PRESSING_FOR, Duration::ZERO] {
-            let two_steps = async {
-                let first = flushing.priority(false);
-                sleep(2 * LONGEST_GIVING_WAY).await;
-                Ok([first, flushing.priority(false)].map(|step| step == Priority::High))
-            };
-            pressed.push(flushing.in_turn(false, two_steps).await.unwrap());
+            all.push(pressed(&flushing, Priority::High, 0.0).await);
             sleep(rest).await;
         }
-        assert_eq!(pressed, [[false, true], [true, true], [false, true]]);
+        assert_eq!(all, [[false, true], [true, true], [false, true]]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_flushes_of_a_backlog_give_way_until_live_batches_would_be_slowed() {
+        let flushing = Flushing::default();
+        assert_eq!(pressed(&flushing, Priority::Low, 0.45).await, [false; 2]);
+        assert_eq!(pressed(&flushing, Priority::High, 0.0).await, [false, true]);
+        assert_eq!(pressed(&flushing, Priority::Low, 0.45).await, [false; 2]);
+        assert_eq!(pressed(&flushing, Priority::Low, 0.55).await, [true; 2]);
     }
 }

@@ -17,7 +17,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skyweave_ledger::{Owner, State};
+use skyweave_ledger::{Catalog, Owner, State};
+use skyweave_protocol::Priority;
 use skyweave_sky::Cell;
 
 use super::inventory::Totals;
@@ -43,6 +44,14 @@ const SLOWED_FROM: f64 = 0.5;
 /// longer give way to visits. So senders are slowed only if flushing cannot keep up at full speed.
 const WAITING_UP_TO: f64 = 0.25;
 const PRESSING_FROM: f64 = 0.375;
+
+/// A sender's backlog may come as fast as it likes, so it is slowed first, from this part onwards. That
+/// keeps the tail below where live batches are slowed, and so its own flushes can go on giving way.
+/// See journal/1040-a-backlog-waits-for-its-own-flushes.md.
+const BACKLOG_SLOWED_FROM: f64 = 0.3;
+
+/// Past the point where live batches are slowed, it is slowed up to so many times as hard as they can be.
+const HARDEST_SLOWING_OF_A_BACKLOG: f64 = 1.5;
 
 /// Each pod holds and flushes a tail of its own, but every gateway must know them all.
 const MOST_PODS_COUNTED: usize = 8;
@@ -90,6 +99,8 @@ struct Account {
 pub(crate) struct Standing {
     /// How much of its limit is used: 0 for none, and 1 or more for all.
     usage: f64,
+    /// The same for its tail alone.
+    tail: f64,
     scattered: usize,
     /// The unmerged segments of all names that are past the limit, and those not yet counted.
     excess: usize,
@@ -126,6 +137,11 @@ impl TailLimits {
         Self(upkeep.most_tail_segments as f64 * pods, upkeep.most_tail_bytes as f64 * pods)
     }
 
+    /// What the whole tail of `catalog` uses.
+    pub(crate) fn used_by(self, catalog: &Catalog) -> Backlog {
+        self.backlog(catalog.segments.tail().map(|log| (1, log.bytes)))
+    }
+
     /// What some piles of log segments use together, given the count and the bytes of each.
     pub(crate) fn backlog(self, piles: impl Iterator<Item = (usize, u64)>) -> Backlog {
         let (count, bytes) = piles.fold((0, 0), |sum, pile| (sum.0 + pile.0, sum.1 + pile.1));
@@ -139,9 +155,9 @@ impl Backlog {
         self.0 <= WAITING_UP_TO
     }
 
-    /// Whether they must be flushed without giving way to visits.
-    pub(crate) fn is_pressing(self) -> bool {
-        self.0 > PRESSING_FROM
+    /// Whether those that were `written_at` this priority must be flushed without giving way to visits.
+    pub(crate) fn is_pressing(self, written_at: Priority) -> bool {
+        self.0 > if written_at == Priority::High { PRESSING_FROM } else { SLOWED_FROM }
     }
 }
 
@@ -233,6 +249,7 @@ impl Debt {
         let own = Account { unmerged: counted.unmerged_at(own), ..counted };
         Standing {
             usage: self.usage(own, self.total.unmerged_at(all)),
+            tail: own.tail,
             scattered: self.scattered,
             excess: self.total.unmerged.saturating_sub(self.most_unmerged)
                 + all.saturating_sub(self.total.segments),
@@ -269,9 +286,11 @@ impl Account {
 }
 
 impl Standing {
-    /// How hard to slow the senders, from 0 to 1.
-    pub(crate) fn slowing(self) -> f64 {
-        ((self.usage - SLOWED_FROM) / (1.0 - SLOWED_FROM)).clamp(0.0, 1.0)
+    /// How hard to slow a batch. For a live one, that is from 0 to 1.
+    pub(crate) fn slowing(self, is_backlog: bool) -> f64 {
+        let live = ((self.usage - SLOWED_FROM) / (1.0 - SLOWED_FROM)).clamp(0.0, 1.0);
+        let backlog = (self.tail - BACKLOG_SLOWED_FROM) / (SLOWED_FROM - BACKLOG_SLOWED_FROM);
+        if is_backlog { backlog.clamp(live, HARDEST_SLOWING_OF_A_BACKLOG) } else { live }
     }
 
     /// Whether no batch is to be taken until some segments have been merged.

@@ -98,7 +98,7 @@ impl Writer {
     pub(super) async fn pace(&self, ingest: &Ingest) -> Result<()> {
         let state = self.view.roster.ledger.known();
         let (standing, _) = self.pacing.reserve(&state, &ingest.catalog, 0);
-        let slowing = standing.map_or(0.0, Standing::slowing);
+        let slowing = standing.map_or(0.0, |it| it.slowing(ingest.hints.is_backlog));
         if slowing == 0.0 || self.is_key_used(state.clone(), ingest).await? {
             return Ok(());
         }

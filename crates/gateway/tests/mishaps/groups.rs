@@ -9,7 +9,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_gateway::Settings;
 use skyweave_ledger::{Match, Version};
-use skyweave_protocol::{Acknowledgement, Heading, Ingest, Receipt, Rows, Service};
+use skyweave_protocol::{Acknowledgement, Heading, Hints, Ingest, Receipt, Rows, Service};
 use skyweave_sky::Radius;
 use tokio::time::{Instant, sleep};
 
@@ -213,6 +213,24 @@ async fn senders_are_slowed_and_then_refused_until_a_long_or_large_tail_has_been
         site.ingest("last", stars()).await.unwrap();
         assert_eq!(site.read("stars").await, Ok(12 * ROWS));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_is_slowed_for_a_long_tail_before_live_batches_are() {
+    let site = site(|settings| settings.upkeep.most_tail_segments = 20).await;
+    tokio::spawn(site.gateway().keep_watch());
+    site.take_merges(false);
+    let mut waits_ms = Vec::new();
+    for key in 0..11 {
+        let hints = Hints { is_backlog: key % 2 == 0, ..Hints::default() };
+        let ingest = Ingest { hints, ..Ingest::new("stars", key.to_string()) };
+        let began = Instant::now();
+        site.gateway().ingest(ingest, stars()).await.unwrap().gather().await.unwrap();
+        waits_ms.push(began.elapsed().as_millis());
+        sleep(Duration::from_secs(1)).await;
+    }
+    let [.., live, backlog] = waits_ms[..] else { unreachable!() };
+    assert!(waits_ms[..7] == [0; 7] && live == 0 && backlog >= 1000, "{waits_ms:?}");
 }
 
 /// Nearly a megabyte, as one of a camera's groups has.
