@@ -223,8 +223,8 @@ impl Session {
             turn = Some(self.wait_for_turn(in_line, &ingest, doubt, persistence.in_all).await?);
         }
         let (as_of, left) = (as_of.or_else(heard), Instant::now());
-        let backlog = turn.as_ref().and_then(Turn::backlog);
-        (ingest.hints.is_backlog, ingest.hints.window) = (backlog.is_some(), backlog.unwrap_or(0));
+        (ingest.hints.is_backlog, ingest.hints.window) =
+            turn.as_ref().and_then(Turn::lane).unwrap_or_default();
         let staged = match self.courier.as_ref().zip(row_count) {
             Some((courier, count)) => courier.stage(&self.gateways, &ingest, &rows, count).await,
             None => None,

@@ -50,7 +50,7 @@ pub struct Hints {
     /// How busy its sender's other gateways are on average. Without this, it is never [turned away](crate::turned_away).
     #[serde(default)]
     pub others_busy_percent: Option<u8>,
-    /// How many batches of a backlog its connection keeps under way, or 0 if that is not known.
+    /// How many such batches its connection may have under way, or 0 if that is not known.
     #[serde(default)]
     pub window: u16,
 }

@@ -19,10 +19,12 @@ use parking_lot::Mutex;
 use skyweave_error::Error;
 use skyweave_protocol::{Field, MOST_BATCHES, TIME_TO_STORE, widening};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::queue::Source;
-use self::queue::{Allowance, BEHIND_AFTER, Lane, Leave, PROBATION, Queue, Waiter};
+use self::queue::{
+    Allowance, BEHIND_AFTER, Lane, Leave, PROBATION, Queue, SHORT_LINE_IS_BEHIND_AFTER, Waiter,
+};
 
 /// A camera has 189 connections, and they may all begin with a backlog. With fewer than this each,
 /// they would drift apart, and their batches would no longer meet in groups.
@@ -186,8 +188,11 @@ impl Turn<'_> {
             Poll::Ready(())
         });
         // If nothing else happens, the window must still see that each of these times has passed.
-        for patience in [PROBATION, BEHIND_AFTER - PROBATION, STUCK_AFTER] {
-            if timeout(patience, &mut called).await.is_ok() {
+        let began = Instant::now();
+        for time in
+            [PROBATION, BEHIND_AFTER, SHORT_LINE_IS_BEHIND_AFTER, BEHIND_AFTER + STUCK_AFTER]
+        {
+            if timeout_at(began + time, &mut called).await.is_ok() {
                 return;
             }
             self.windows.all.lock().get_mut(self.catalog).into_iter().for_each(Window::fill);
@@ -195,13 +200,11 @@ impl Turn<'_> {
         called.await;
     }
 
-    /// The window of the backlog, if the batch, whose turn has come, is in that and gives way to live ones.
-    pub(crate) fn backlog(&self) -> Option<u16> {
+    /// Whether the batch, whose turn has come, is a backlog's and gives way to live ones, and how wide its window is.
+    pub(crate) fn lane(&self) -> Option<(bool, u16)> {
         let all = self.windows.all.lock();
-        let Stage::UnderWay(Leave { lane: lane @ Lane::Backlog, .. }) = *self.stage.lock() else {
-            return None;
-        };
-        Some(all.get(self.catalog)?.limits[lane as usize] as u16)
+        let Stage::UnderWay(Leave { lane, .. }) = *self.stage.lock() else { return None };
+        Some((lane == Lane::Backlog, all.get(self.catalog)?.limits[lane as usize] as u16))
     }
 
     /// Waits until a batch that was refused may be sent again. If the window has become too narrow

@@ -15,6 +15,11 @@ use tokio::time::Instant;
 pub(super) const BEHIND_AFTER: Duration = Duration::from_secs(1);
 const BEHIND_AFTER_WINDOWS: f32 = 4.0;
 
+/// A shorter line than this is behind only once it has waited much longer. Its thread sends few batches,
+/// so it has met a stall and has not caused one, and among backlogs they would wait for seconds more.
+const SHORTEST_BACKLOG: usize = 16;
+pub(super) const SHORT_LINE_IS_BEHIND_AFTER: Duration = Duration::from_secs(4);
+
 /// Batches that come closer together than this are a burst, which may be the beginning of a backlog.
 const BURST_GAP: Duration = Duration::from_millis(30);
 
@@ -158,7 +163,9 @@ impl Queue {
     pub(super) fn judge(&mut self, allowance: Allowance) {
         let [live_limit, backlog_limit] = allowance.limits;
         let live_limit = if self.is_on_probation(allowance) { 1.0 } else { live_limit };
-        let is_old = self.line.first().is_some_and(|first| first.came.elapsed() >= BEHIND_AFTER);
+        let waited = self.line.first().map_or(Duration::ZERO, |first| first.came.elapsed());
+        let is_short = self.line.len() < SHORTEST_BACKLOG;
+        let is_old = waited >= if is_short { SHORT_LINE_IS_BEHIND_AFTER } else { BEHIND_AFTER };
         let is_a_rush = self.line.len() as f32 > BEHIND_AFTER_WINDOWS * live_limit;
         if is_old || is_a_rush {
             self.behind.get_or_insert(Behind {

@@ -32,7 +32,7 @@ async fn send(
         sleep(Duration::from_millis(time_ms)).await;
         let turn = windows.queue("stars", None);
         turn.wait().await;
-        let (left_ms, is_backlog) = (began.elapsed().as_millis() as u64, turn.backlog().is_some());
+        let (left_ms, is_backlog) = (began.elapsed().as_millis() as u64, turn.lane().unwrap().0);
         sleep(Duration::from_millis(takes_ms(left_ms, is_backlog))).await;
         turn.note(Ok(widening));
         (left_ms - time_ms, is_backlog)
@@ -65,13 +65,21 @@ async fn live_batches_that_come_in_the_midst_of_another_threads_backlog_do_not_w
     assert!(backlog[1..].iter().all(|wait| wait.1), "{backlog:?}");
 }
 
+/// The live lane stands still for so long, and the backlog's is always slow.
+fn stalled_for<const STALL_MS: u64>(left_ms: u64, is_backlog: bool) -> u64 {
+    if is_backlog { 4000 } else { 100 + STALL_MS.saturating_sub(left_ms) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_detector_that_meets_a_short_stall_never_joins_the_backlogs() {
+    let waits = send(&Windows::narrow(), (0.0, stalled_for::<4000>), &every(250, 80, 0)).await;
+    assert!(waits.iter().all(|&(ms, is_backlog)| ms < 4000 && !is_backlog), "{waits:?}");
+    assert_eq!(waits[20..], [AT_ONCE; 60]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stall_does_not_leave_live_batches_in_a_backlog_that_is_slow() {
-    let takes_ms = |left_ms: u64, is_backlog| match is_backlog {
-        true => 4000,
-        false => 100 + 2500_u64.saturating_sub(left_ms),
-    };
-    let waits = send(&Windows::narrow(), (0.0, takes_ms), &every(250, 80, 0)).await;
+    let waits = send(&Windows::narrow(), (0.0, stalled_for::<6000>), &every(250, 80, 0)).await;
     assert!(waits.iter().any(|wait| wait.1), "{waits:?}");
     assert_eq!(waits[40..], [AT_ONCE; 40]);
 }
@@ -101,7 +109,7 @@ async fn batches_that_never_end_do_not_stop_their_connection() {
     let takes_ms = |left_ms, _| if left_ms < 5000 { 1 << 30 } else { 500 };
     let waits = send(&Windows::narrow(), (0.0, takes_ms), &every(50, 9, 0)).await;
     assert_eq!(waits[..4], [AT_ONCE; 4]);
-    assert_eq!((waits[4], waits[8]), ((1000, true), (6000, true)));
+    assert_eq!((waits[4], waits[8]), ((4000, true), (6000, true)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_protocol::{Field, Hints, Line, TIME_TO_STORE, widening};
+use skyweave_protocol::{Field, Hints, Line, Priority, TIME_TO_STORE, widening};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
@@ -221,7 +221,11 @@ impl Admitted {
     /// How many more batches this one's sender should have under way, now that it is stored. What the
     /// user has too few or too many here is divided among all their batches. So one sender with a whole
     /// camera is told to send it all at once, and each of 189 senders only a little more.
-    /// Each sender of a backlog is led towards an equal part, whatever window it has now.
+    ///
+    /// While the user has a backlog, each sender is led towards an equal part, whatever window it has
+    /// now. Those who are behind keep their parts of the live places. If the others got those, some of a
+    /// flood would always keep up, and fill the threads of live visits.
+    /// See journal/1042-a-flood-that-kept-up.md.
     pub(crate) fn widening(&self) -> f32 {
         let books = self.books.lock();
         let account = books.pools[self.pool].users.get(&self.user);
@@ -234,7 +238,14 @@ impl Admitted {
         };
         let (in_time, size) =
             (present * time.div_duration_f32(self.since.elapsed()), books.size as f32);
-        let part = (self.weight / weights.max(self.weight)) as f32;
+        let [_, low] = &books.pools;
+        let part = match low.users.get(&self.user).filter(|own| own.backlog > 0) {
+            Some(_) if self.pool == Priority::Low as usize => {
+                self.weight / weights.max(self.weight)
+            }
+            Some(behind) => self.weight / (weights + behind.weights).max(self.weight),
+            None => self.places as f64 / f64::from(present),
+        } as f32;
         widening(self.places as f32, part * in_time.clamp(fewest * size, most * size))
     }
 }
@@ -356,6 +367,21 @@ mod tests {
         sleep(Duration::from_millis(10)).await;
         let in_all = [(narrow.0[0].widening(), 4.0), (wide.0[0].widening(), 508.0)];
         assert_eq!(in_all.map(|(each, window)| (each * window).round()), [126.0, -126.0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn senders_who_keep_up_do_not_get_the_places_of_those_who_have_fallen_behind() {
+        let admission = Admission::new(256);
+        let send = |user, senders: usize, is_backlog| {
+            let hints = Hints { is_backlog, window: 8, ..Hints::default() };
+            ask_with(&admission, user, (8 * senders, hints))
+        };
+        let live = send("ada", 8, false);
+        sleep(Duration::from_millis(10)).await;
+        let _anothers = send("ben", 56, true);
+        assert_eq!(live.0[0].widening(), 1.5);
+        let _own = send("ada", 56, true);
+        assert_eq!(live.0[0].widening(), -0.25);
     }
 
     #[tokio::test(start_paused = true)]
