@@ -30,6 +30,11 @@ pub(super) const PROBATION: Duration = Duration::from_millis(100);
 /// A burst passes a backlog as live only on a connection whose live window has had to grow to this.
 const LEAST_LIMIT_FOR_BURSTS: f32 = 16.0;
 
+/// A rush is over for a batch that comes after such a pause, if the line's came so many times as fast.
+/// A flood that falters then passes only a few for live.
+const LEAST_PAUSE_AFTER_A_RUSH: Duration = Duration::from_millis(80);
+const TIMES_SLOWER_THAN_A_RUSH: u32 = 3;
+
 /// So many batches of one field go together, before older ones of other fields.
 const LONGEST_RUN: usize = 64;
 
@@ -98,8 +103,8 @@ pub(super) struct Queue {
     behind: Option<Behind>,
 }
 
-/// A line that shrinks is a backlog, and new batches are live and pass it. One that grows is a
-/// flood, and goes in order, which is cheapest and starves none.
+/// A line that shrinks, or whose thread has slowed right down, is a backlog, and new batches are live
+/// and pass it. Any other is a flood, and goes in order, which is cheapest and starves none.
 struct Behind {
     /// What the line has lately shrunk by. Batches and receipts both come in bursts, so that is
     /// remembered for about a window.
@@ -108,6 +113,17 @@ struct Behind {
     newest: VecDeque<u64>,
     /// Whether it began with many batches at once, and not with a long wait for a few.
     is_a_rush: bool,
+    /// How many have joined the line, and the sum of the gaps before them.
+    joined: u32,
+    gaps: Duration,
+}
+
+impl Behind {
+    /// Whether a batch that comes after this `gap` is live, however slowly the line is being stored.
+    fn has_slowed_down(&self, gap: Duration) -> bool {
+        gap >= LEAST_PAUSE_AFTER_A_RUSH
+            .max(TIMES_SLOWER_THAN_A_RUSH * self.gaps / self.joined.max(1))
+    }
 }
 
 impl Default for Queue {
@@ -132,18 +148,21 @@ impl Queue {
         live_has_room: bool,
         allowance @ Allowance { limits: [live_limit, backlog_limit], .. }: Allowance,
     ) -> bool {
-        let last_came = self.last_came.replace(waiter.came);
-        self.is_in_a_burst = last_came.is_some_and(|last| waiter.came - last < BURST_GAP);
+        let gap = self.last_came.replace(waiter.came).map(|last| waiter.came - last);
+        self.is_in_a_burst = gap.is_some_and(|gap| gap < BURST_GAP);
+        let gap = gap.unwrap_or_default();
         let is_next = self.line.is_empty() && !self.is_on_probation(allowance);
         // A flood that has paused has passes, but is no more live for that. A whole camera's window is wide.
         let may_pass = !self.is_in_a_burst || live_limit >= LEAST_LIMIT_FOR_BURSTS;
-        let is_live = self.behind.as_ref().map_or(is_next, |it| may_pass && it.passes >= 1.0);
+        let passes = |it: &Behind| (may_pass && it.passes >= 1.0) || it.has_slowed_down(gap);
+        let is_live = self.behind.as_ref().map_or(is_next, passes);
         self.add_passes(-1.0, backlog_limit);
         if is_live && live_has_room {
             return self
                 .call(waiter, Leave { lane: Lane::Live, has_passed: self.behind.is_some() });
         }
-        if let Some(Behind { newest, .. }) = &mut self.behind {
+        if let Some(Behind { newest, joined, gaps, .. }) = &mut self.behind {
+            (*joined, *gaps) = (joined.saturating_add(1), *gaps + gap);
             newest.push_back(waiter.number);
             let most = FEWEST_REMEMBERED.max(2 * backlog_limit as usize);
             newest.drain(..newest.len().saturating_sub(most));
@@ -172,6 +191,8 @@ impl Queue {
                 passes: -backlog_limit,
                 newest: [].into(),
                 is_a_rush,
+                joined: self.line.len() as u32,
+                gaps: waited,
             });
         }
     }

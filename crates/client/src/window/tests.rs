@@ -65,6 +65,15 @@ async fn live_batches_that_come_in_the_midst_of_another_threads_backlog_do_not_w
     assert!(backlog[1..].iter().all(|wait| wait.1), "{backlog:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_live_batches_after_a_surge_pass_it_even_if_it_is_stored_more_slowly_than_they_come() {
+    let times_ms = [every(16, 200, 0), every(125, 80, 3300)].concat();
+    let takes_ms = |_, is_backlog| if is_backlog { 4000 } else { 200 };
+    let waits = send(&Windows::narrow(), (0.0, takes_ms), &times_ms).await;
+    assert!(waits[1..200].iter().all(|wait| wait.1), "{waits:?}");
+    assert_eq!(waits[200..], [AT_ONCE; 80]);
+}
+
 /// The live lane stands still for so long, and the backlog's is always slow.
 fn stalled_for<const STALL_MS: u64>(left_ms: u64, is_backlog: bool) -> u64 {
     if is_backlog { 4000 } else { 100 + STALL_MS.saturating_sub(left_ms) }
