@@ -105,6 +105,7 @@ pub(super) struct Queue {
 
 /// A line that shrinks, or whose thread has slowed right down, is a backlog, and new batches are live
 /// and pass it. Any other is a flood, and goes in order, which is cheapest and starves none.
+#[derive(Default)]
 struct Behind {
     /// What the line has lately shrunk by. Batches and receipts both come in bursts, so that is
     /// remembered for about a window.
@@ -176,6 +177,10 @@ impl Queue {
     pub(super) fn take_back(&mut self, waiter: Waiter, lane: Lane) {
         self.under_way[lane as usize] -= 1;
         self.line.push_front(waiter);
+        // It is still a backlog's, even if it was the last, and must not take the room of live batches.
+        if lane == Lane::Backlog {
+            self.behind.get_or_insert(Behind { is_a_rush: true, ..Behind::default() });
+        }
     }
 
     /// Sees whether it has fallen behind.

@@ -138,6 +138,20 @@ async fn a_small_burst_is_held_briefly_only_the_first_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_last_batches_of_a_backlog_stay_in_its_lane_when_they_are_refused() {
+    let (windows, busy) = (Windows::narrow(), Error::overloaded("busy"));
+    let mut turns = Vec::from([(); 9].map(|()| windows.queue("stars", None)));
+    assert!(turns[..5].iter().all(has_come));
+    turns[1].note(Ok(4.0));
+    turns.drain(..2);
+    assert!(turns.iter().all(has_come));
+    turns[0].note(Err(&busy));
+    assert!(turns[0].renew().now_or_never().is_none());
+    turns.pop();
+    assert!(has_come(&turns[0]) && turns[0].lane().unwrap().0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn batches_that_were_refused_are_sent_again_only_as_the_window_allows() {
     let (windows, busy) = (Windows::wide(), Error::overloaded("busy"));
     let mut turns = Vec::from([(); 6].map(|()| windows.queue("stars", None)));
