@@ -13,4 +13,6 @@ In a later run none did. With the camera's usual 10 queries and 100 light curves
 
 With [two lanes in the sender](../0960-two-lanes-in-the-sender.md), no query failed in floods on gateways that had a core each. This script still failed 2,368 of 2,750, and 1,249 once a full gateway held live batches to four places. In the first run they were refused because their one user's places were full of slow queries.
 
+[Keeping a flood off the high threads](../1042-a-flood-that-kept-up.md) did not end it. The script then failed 2,530 of 2,750, on a build at opt-level 1.
+
 **Test.** `tests/known_issues/queries_time_out_under_a_flood.py`.
