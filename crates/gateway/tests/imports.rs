@@ -12,7 +12,7 @@ const PARTS: [(&str, &[&str]); 8] = [
     ("sorting", &["view"]),
     ("replication", &["view"]),
     ("read", &["view", "sharing", "sorting", "replication"]),
-    ("receipt", &["view", "sharing", "read"]),
+    ("receipt", &["view", "sharing", "sorting", "read"]),
     ("upkeep", &["view", "replication"]),
     ("write", &["view", "sharing", "sorting", "replication", "read", "receipt", "upkeep"]),
 ];
