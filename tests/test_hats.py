@@ -275,3 +275,16 @@ def test_a_catalogs_own_columns_survive_though_hats_uses_their_names(sky, name, 
     sky.ingest(name, rows | {"_healpix_29": [11]})
     with pytest.raises(InvalidInput, match="HATS needs the name '_healpix_29'"):
         sky.export(name, tmp_path / "refused")
+
+
+def test_a_search_tells_a_folder_from_a_stored_catalog_that_is_named_like_a_file(tmp_path):
+    with skyweave.open(tmp_path / "sky") as sky:
+        sky.ingest("stars.csv", RIGHT)
+        sky.export("stars.csv", tmp_path / "published")
+        sky.ingest("stars.csv", LEFT)
+        assert sky.search("stars.csv").count() == len(RIGHT) + len(LEFT)
+        assert sky.search(tmp_path / "published").count() == len(RIGHT)
+    for source, rows in [("stars.csv", len(RIGHT) + len(LEFT)), ("published", len(RIGHT))]:
+        command = [BINARY, "search", source, "--store", "sky", "-o", f"{rows}.parquet"]
+        subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
+        assert pq.read_table(tmp_path / f"{rows}.parquet").num_rows == rows

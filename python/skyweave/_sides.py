@@ -42,7 +42,7 @@ def sources(
 
 def searched(catalog: object) -> tuple[str | int, list[Upload]]:
     """What a search looks in: a catalog's name, or else a path, as the first of the uploads."""
-    if isinstance(catalog, str | os.PathLike) and not _is_catalog_name(catalog):
+    if isinstance(catalog, os.PathLike) or (isinstance(catalog, str) and os.sep in catalog):
         return 0, [("catalog", catalog, Names())]
     return text("catalog", catalog), []
 

@@ -227,10 +227,12 @@ impl Searched {
         (store, output): (&StoreOptions, &OutputOptions),
         watch: &Watch,
     ) -> Result<Self> {
-        let sky = match is_bare(path) && !path.exists() {
-            true => Some(store.open()?),
-            false => store_for(&[path], store, output)?,
-        };
+        // A HATS catalog is a folder, so any other word is a stored one, even if it ends as a file does.
+        if let Some(name) = path.to_str().filter(|name| !name.contains('/') && !path.is_dir()) {
+            let source = Source::Catalog(name.into());
+            return Ok(Self { sky: store.open()?, source, uploads: Vec::new(), _folder: None });
+        }
+        let sky = store_for(&[path], store, output)?;
         let (source, uploads) = match catalog_name(path, sky.as_ref(), watch)? {
             Some(name) => (Source::Catalog(name), Vec::new()),
             None => {
