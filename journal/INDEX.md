@@ -354,6 +354,25 @@
 - 0992 [The fault tests that changed](0992-the-fault-tests-that-changed.md)
 - 0993 [A new operator's trial](0993-a-new-operators-trial.md)
 - 0994 [The third timing](0994-the-third-timing.md)
+- 1000 [The tenfold night and ten cameras on a thousand machines](1000-a-thousand-machines.md)
+- 1001 [A published HATS catalog is opened only where it is needed](1001-reading-a-published-catalog-in-part.md)
+- 1010 [An id names one object](1010-an-id-names-one-object.md)
+- 1011 [The last leads, and the real files again](1011-the-last-leads.md)
+- 1020 [A busy gateway turns new patches away](1020-a-busy-gateway-turns-new-patches-away.md)
+- 1030 [A hundred gateways follow the ledger](1030-a-hundred-gateways-follow-the-ledger.md)
+- 1031 [A cold start of many gateways](1031-a-cold-start-of-many-gateways.md)
+- 1040 [A backlog waits for its own flushes](1040-a-backlog-waits-for-its-own-flushes.md)
+- 1041 [A closing window tells a paused reader from a slow line](1041-a-closing-window.md)
+- 1042 [A flood that kept up](1042-a-flood-that-kept-up.md)
+- 1043 [An alarm for the node that misses its copies](1043-an-alarm-for-the-node-that-misses-copies.md)
+- 1050 [Keeping freed memory for a minute](1050-keeping-freed-memory.md)
+- 1051 [A node's memory was its threads'](1051-idle-threads-end.md)
+- 1052 [A flush splits no more than one of its visits would](1052-a-flush-splits-no-more-than-a-visit.md)
+- 1060 [Regions in a receipt](1060-regions-in-a-receipt.md)
+- 1070 [Where a consumer of Kafka is](1070-where-a-consumer-of-kafka-is.md)
+- 1071 [Publishing rows to Kafka](1071-publishing-rows-to-kafka.md)
+- 1080 [Looking for tests that fail by chance](1080-looking-for-tests-that-fail-by-chance.md)
+- 1090 [A search of regions and streams](1090-a-search-of-regions-and-streams.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

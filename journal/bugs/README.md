@@ -8,7 +8,6 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
-- [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
 
@@ -702,6 +701,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A partial match with no radius outlived its call](partial_match_with_no_radius_outlives_its_call.md)
 - [A partial result passed for a whole table](partial_result_passes_for_a_whole_table.md)
 - [The partitions of a result had other rows than it had given](partitions_of_a_result_have_other_rows.md)
+- [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [Pickling the receipt of a stored batch raised `Denied` or `NotFound`](pickling_a_receipt_raises.md)
 - [A pile of rows costs the square of their number, but is bounded](piles_cost_the_square_of_their_rows.md)
 - [The recipe for sharing a place worked only before its first back-up](place_cannot_be_shared_as_the_changelog_says.md)
