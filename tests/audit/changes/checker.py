@@ -91,8 +91,15 @@ def replaced(record, truth):
             key in truth.batches and min(versions) <= truth.batches[key].version
         ):
             yield Violation("replaced", f"{key} left at {sorted(versions)}", calls[-1])
+    # A batch that was acknowledged may have been stored by an earlier attempt that ended in doubt.
+    doubtful = [
+        call
+        for call in record.only(Send)
+        if call.error == "OutcomeUnknown" and call.key in truth.batches
+    ]
     for call in record.only(Send):
-        rivals = (rival for key in call.replaces for rival in truth.removals.get(key, []))
+        rivals = [rival for key in call.replaces for rival in truth.removals.get(key, [])]
+        rivals += [rival for rival in doubtful if set(rival.replaces) & set(call.replaces)]
         if call.error == "Conflict" and not any(rival.began < call.ended for rival in rivals):
             yield Violation("replaced", "nobody had retracted what it replaces", call)
 
