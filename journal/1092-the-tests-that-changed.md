@@ -1,4 +1,4 @@
-# The tests that changed between `5487fdfb` and `FINAL`
+# The tests that changed between `5487fdfb` and `c2f384a8`
 
 A checker that wrote none of the code, a model, read every change to an existing test in `tests`, in the crates' `tests` folders, in the simulation and in the crates' unit tests.
 It read them and did not run the Rust ones.

@@ -356,6 +356,7 @@
 - 0994 [The third timing](0994-the-third-timing.md)
 - 1000 [The tenfold night and ten cameras on a thousand machines](1000-a-thousand-machines.md)
 - 1001 [A published HATS catalog is opened only where it is needed](1001-reading-a-published-catalog-in-part.md)
+- 1002 [The audit, the camera and twelve large machines, on the final build](1002-the-last-runs-on-real-machines.md)
 - 1010 [An id names one object](1010-an-id-names-one-object.md)
 - 1011 [The last leads, and the real files again](1011-the-last-leads.md)
 - 1020 [A busy gateway turns new patches away](1020-a-busy-gateway-turns-new-patches-away.md)
@@ -373,6 +374,8 @@
 - 1071 [Publishing rows to Kafka](1071-publishing-rows-to-kafka.md)
 - 1080 [Looking for tests that fail by chance](1080-looking-for-tests-that-fail-by-chance.md)
 - 1090 [A search of regions and streams](1090-a-search-of-regions-and-streams.md)
+- 1091 [The last check of the promises, on `c2f384a8`](1091-the-last-check-of-the-promises.md)
+- 1092 [The tests that changed between `5487fdfb` and `c2f384a8`](1092-the-tests-that-changed.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
