@@ -91,7 +91,10 @@ fn metrics_need_the_read_right_and_name_each_node() {
     assert_eq!(all.matches("# TYPE skyweave_rows_staged_total ").count(), 1, "{all}");
     assert_eq!(all.matches("\nskyweave_rows_staged_total{node=\"node-").count(), 3);
     let own = metrics(&site, "?nodes=false&cluster=false", Some(&reader));
-    assert!(own.contains("\nprocess_cpu_seconds_total ") && !own.contains("node="));
+    assert!(own.contains("\nprocess_cpu_seconds_total "));
+    // The gateway itself counts the copies that each node has missed.
+    let mut of_nodes = own.lines().filter(|line| line.contains("node="));
+    assert!(of_nodes.all(|line| line.starts_with("skyweave_copies_")), "{own}");
 }
 
 #[test]
