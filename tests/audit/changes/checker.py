@@ -99,7 +99,8 @@ def replaced(record, truth):
     ]
     for call in record.only(Send):
         rivals = [rival for key in call.replaces for rival in truth.removals.get(key, [])]
-        rivals += [rival for rival in doubtful if set(rival.replaces) & set(call.replaces)]
+        others = (rival for rival in doubtful if rival.key != call.key)
+        rivals += [rival for rival in others if set(rival.replaces) & set(call.replaces)]
         if call.error == "Conflict" and not any(rival.began < call.ended for rival in rivals):
             yield Violation("replaced", "nobody had retracted what it replaces", call)
 
