@@ -244,15 +244,22 @@ mod tests {
         }
     }
 
-    /// Sends four batches at once on a new connection that knows the gateways to be busy. Gives the longest wait, whether all were
+    /// What a connection may have heard of the gateways' load.
+    const IDLE_AND_BUSY: [u8; 2] = [0, 70];
+
+    /// Sends four batches at once on a new connection. Gives the longest wait, whether all were
     /// answered, and how many batches and how many other calls the gateways got.
-    async fn send(takes_ms: [[u64; 2]; 3], is_backlog: bool) -> (u128, bool, [u64; 2]) {
+    async fn send(
+        takes_ms: [[u64; 2]; 3],
+        is_backlog: bool,
+        busy_percent: u8,
+    ) -> (u128, bool, [u64; 2]) {
         let peer = |(name, takes_ms)| Peer::new(name, Gateway(takes_ms, Default::default()).into());
         let peers = Vec::from_iter(["a", "b", "c"].into_iter().zip(takes_ms).map(peer));
         let serve =
             |kind| move |peer: Arc<Peer<Gateway>>| async move { peer.far.serve(kind).await };
         let (crowd, began) = (Crowd::default(), Instant::now());
-        let circumstances = Circumstances { is_backlog, busy_percent: 70 };
+        let circumstances = Circumstances { is_backlog, busy_percent };
         let batch = |_| crowd.race((peers.clone(), circumstances), serve(0), serve(1));
         let are_answered = join_all((0..4).map(batch)).await.iter().all(Result::is_ok);
         let count = |kind: usize| peers.iter().map(|peer| peer.far.1[kind].load(Relaxed)).sum();
@@ -261,26 +268,34 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_cluster_gets_few_questions_and_hardly_a_batch_twice() {
-        assert_eq!(send([[500, 5]; 3], false).await, (500, true, [4, 0]));
-        assert_eq!(send([[4000, 5]; 3], true).await, (4000, true, [4, 0]));
-        let (_, _, [batches, others]) = send([[4000, 50]; 3], false).await;
-        assert!(batches == 5 && others <= 5, "{batches}, {others}");
+        for busy in IDLE_AND_BUSY {
+            assert_eq!(send([[500, 5]; 3], false, busy).await, (500, true, [4, 0]));
+            assert_eq!(send([[4000, 5]; 3], true, busy).await, (4000, true, [4, 0]));
+            let (_, _, [batches, others]) = send([[4000, 50]; 3], false, busy).await;
+            assert!(batches == 5 && others <= 5, "{batches}, {others}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_gateway_that_is_silent_or_starved_is_soon_left() {
-        for faulty in [[NEVER_MS; 2], [5000, 400]] {
-            let (wait_ms, are_answered, _) = send([faulty, [100, 5], [100, 5]], false).await;
-            assert!(are_answered && wait_ms < 1000, "{wait_ms}");
+        for busy in IDLE_AND_BUSY {
+            for faulty in [[NEVER_MS; 2], [5000, 400]] {
+                let (wait_ms, are_answered, _) =
+                    send([faulty, [100, 5], [100, 5]], false, busy).await;
+                assert!(are_answered && wait_ms < 1000, "{wait_ms}");
+            }
+            let (wait_ms, ..) = send([[NEVER_MS; 2], [NEVER_MS; 2], [100, 5]], false, busy).await;
+            assert!(wait_ms < 3000, "{wait_ms}");
         }
-        let (wait_ms, ..) = send([[NEVER_MS; 2], [NEVER_MS; 2], [100, 5]], false).await;
-        assert!(wait_ms < 3000, "{wait_ms}");
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_gateway_that_answers_but_stores_nothing_is_left_too() {
-        let (wait_ms, are_answered, _) = send([[NEVER_MS, 5], [100, 5], [100, 5]], false).await;
-        assert!(are_answered && wait_ms < 6000, "{wait_ms}");
+        for busy in IDLE_AND_BUSY {
+            let (wait_ms, are_answered, _) =
+                send([[NEVER_MS, 5], [100, 5], [100, 5]], false, busy).await;
+            assert!(are_answered && wait_ms < 6000, "{wait_ms}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -330,7 +345,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_call_ends_when_every_gateway_is_silent() {
-        let (wait_ms, are_answered, _) = send([[NEVER_MS; 2]; 3], false).await;
-        assert!(!are_answered && wait_ms < 40_000, "{wait_ms}");
+        for busy in IDLE_AND_BUSY {
+            let (wait_ms, are_answered, _) = send([[NEVER_MS; 2]; 3], false, busy).await;
+            assert!(!are_answered && wait_ms < 40_000, "{wait_ms}");
+        }
     }
 }
