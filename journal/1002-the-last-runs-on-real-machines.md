@@ -43,3 +43,23 @@ The night had 90 nodes and 5 gateways, and began about two minutes after the loa
 
 **We were wrong about the large machines.** They keep the rate of the small ones, but not their wait, and they stop at about 5,200 a second with half their cores idle.
 Each then moved about 75 MB/s each way and wrote as much to its disk, and the hosts took a third of three of them. We suspect the links, but did not measure them alone.
+
+## The audit passes
+
+It played the same build with seed 60, on 20 nodes, 5 gateways and 5 members. The load, the settings and the limits were those of [`thirty_machines.py`](../tests/audit/thirty_machines.py), whose own code started the watches and the nights.
+**All 37 faults were played, and it found no failure.** We chose the victims by hand, and struck the members first among the cuts and the losses of power. A loss of power really lost unsynced writes.
+
+| | |
+|---|--:|
+| calls recorded, in eight complete records | 196,913 |
+| violations | **none** |
+| the benchmark's visits and queries that failed or were wrong, in 41 nights | none |
+| the most segments | 454,000 |
+| the longest wait for health after a kill, pause, cut or loss of power | 10 s |
+| after a wipe, which was of a rack | 40 s |
+| after a roll-back, which was of a rack and a node, against a limit of 300 s | 121 s |
+| the most memory of a node, a gateway and a member | 1,041, 961 and 138 MiB |
+| panics and errors in the servers' logs | none |
+
+The last fault ended about a minute before the watches stopped sending, so the second half of its healing had less load. The ten machines that lost power also lost their sampler of memory, from the seventh minute on.
+The whole run took 35 minutes, of which the last readings were nine.
