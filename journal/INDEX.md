@@ -376,7 +376,7 @@
 - 1090 [A search of regions and streams](1090-a-search-of-regions-and-streams.md)
 - 1091 [The last check of the promises, on `c2f384a8`](1091-the-last-check-of-the-promises.md)
 - 1092 [The tests that changed between `5487fdfb` and `c2f384a8`](1092-the-tests-that-changed.md)
-- 1093 [The last changes help a surge, and hurt a flood's neighbour](1093-the-fourth-timing.md)
+- 1093 [The fourth timing](1093-the-fourth-timing.md)
 - 1094 [A newcomer's trial](1094-a-newcomers-trial.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
