@@ -18,8 +18,11 @@ impl Level {
     /// That of a ledger which release 0.6 has founded or converted.
     pub const FIRST: Self = Self(1);
 
+    /// That of a ledger which release 0.7 has founded, or whose upgrade to it has been finished.
+    pub const SECOND: Self = Self(2);
+
     /// The highest whose rules this build has. It has those of the one before too, and no others.
-    pub const NEWEST: Self = Self(1);
+    pub const NEWEST: Self = Self::SECOND;
 
     /// The highest that this process takes part in. That is [`Self::NEWEST`], but for a rehearsal of an
     /// upgrade, in which `SKYWEAVE_ACT_OLDER=1` has it go no further than the release before would.

@@ -23,7 +23,7 @@ pub(crate) const LARGEST_PARCEL_BYTES: usize = 1 << 30;
 
 /// The first byte of every note. A release raises it by one if it only adds to the messages, as
 /// [`skyweave_encoding`] allows, and by two if it changes them in any other way.
-const PROTOCOL: u8 = 25;
+const PROTOCOL: u8 = 26;
 
 /// So the release before this one and the release after it can both be understood.
 fn is_understood(protocol: u8) -> bool {
