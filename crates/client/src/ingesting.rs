@@ -166,6 +166,7 @@ impl Batch {
             replaces,
             associate,
             upserts,
+            only_new_after,
         } = self;
         if part.is_some() && key.is_none() {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
@@ -181,7 +182,8 @@ impl Batch {
             associate: associate.as_ref().map(|asked| asked.radius),
             object_options: associate.and_then(|asked| asked.options),
             must_be_new,
-            look,
+            wants_only_new: only_new_after.is_some(),
+            look: only_new_after.or(look),
             withdraws: if upserts { Withdraws::SameIds } else { Withdraws::Nothing },
             ..Ingest::new(catalog, key)
         };

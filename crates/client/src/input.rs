@@ -186,6 +186,8 @@ pub struct Batch {
     pub associate: Option<skyweave_ledger::Association>,
     /// Whether the earlier rows that have any of its ids are withdrawn in the same version.
     pub upserts: bool,
+    /// Set if this look found none of its rows. It is then a `Conflict` if the catalog has ever had any.
+    pub only_new_after: Option<Arc<Look>>,
 }
 
 impl Batch {
@@ -201,6 +203,7 @@ impl Batch {
             may_evolve: false,
             associate: None,
             upserts: false,
+            only_new_after: None,
             replaces: Vec::new(),
         }
     }

@@ -76,11 +76,12 @@ pub use session::Session;
 pub use sky::Sky;
 pub use skyweave_backup::Summary as BackupSummary;
 pub use skyweave_batch::{ColumnNames, Declared, DeclaredMotion, Icrs, PositionUnit, Stated};
-pub use skyweave_error::{Error, Result};
+pub use skyweave_error::{Error, Result, Subject};
 pub use skyweave_formats::{NullValue, Opening, Table};
 pub use skyweave_ledger::{
-    Association, EVERYONE, Event, Grant, Layout, Match, MatchList, ObjectOptions, ObjectRules,
-    OwnRadii, Part, Placing, Retention, Space, Status, Time, Version, Within, split_name,
+    Association, EVERYONE, Event, Grant, Layout, Look, Match, MatchList, ObjectOptions,
+    ObjectRules, OwnRadii, Part, Placing, Retention, Space, Status, Time, Version, Within,
+    split_name,
 };
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Server, Timings,

@@ -32,6 +32,8 @@ pub enum Subject {
     RowsCameMeanwhile,
     /// A key that does not stand for the rows that were sent with it.
     Key,
+    /// The rows at these places of a batch, which its catalog once had. Only a sender that wants only new rows is told.
+    RowsTakenOut(Vec<u64>),
 }
 
 impl From<String> for Refusal {

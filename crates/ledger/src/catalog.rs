@@ -94,6 +94,9 @@ pub struct Batch {
     /// The earlier rows that it hides.
     #[serde(default)]
     pub hidden: Hidden,
+    /// Those of its rows, if its sender wanted only new ones.
+    #[serde(default)]
+    pub identities: crate::Identities,
 }
 
 impl Batch {

@@ -158,6 +158,7 @@ impl Catalogs {
         entry: &Publish,
         commit: &Commit,
         logged_in: Option<InLog>,
+        identities: Option<&crate::Identities>,
     ) -> Result<Version> {
         let (name, segments) = (&entry.catalog, entry.own_segments());
         let &Commit { ref key, part, fingerprint, ref matches, ref withdrawal, .. } = commit;
@@ -242,6 +243,7 @@ impl Catalogs {
             footprint: logged_in.map_or_else(|| footprint(&segments), |_| commit.footprint.clone()),
             time: self.timeline.next(),
             hidden: withdrawal.as_ref().map(|of| of.hidden()).unwrap_or_default(),
+            identities: identities.cloned().unwrap_or_default(),
         };
         if batch.shapes.iter().all(|shape| *shape == Shape::default()) {
             batch.shapes = Vec::new();

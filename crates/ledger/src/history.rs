@@ -112,7 +112,7 @@ impl Record {
     pub fn bytes_after(&self, previous: Option<&Self>) -> usize {
         let Batch { parts, shapes, matches, hidden, .. } = &*self.batch;
         let mut written = self.key.len() + size_of_val(&**parts) + size_of_val(&**shapes);
-        written += hidden.ids.as_ref().map_or(0, IdList::bytes);
+        written += hidden.ids.as_ref().map_or(0, IdList::bytes) + self.batch.identities.bytes();
         let differ = |theirs| !Arc::ptr_eq(theirs, matches) && theirs != matches;
         if previous.is_none_or(|previous| differ(&previous.batch.matches)) {
             written += size_of_val(&**matches) + serialized_size(matches).unwrap_or_default();

@@ -28,7 +28,7 @@ pub type NewFile = (KeyFile, RecordBatch);
 
 /// A record's key, the totals before it, its fingerprint, its parts' fingerprints, its shapes,
 /// its footprint, and the place of its matches in the heading. Its time follows, if it has one,
-/// and then what it [hides](Hidden), if anything.
+/// and then what it [hides](Hidden) and its [identities](crate::Identities), if it has either.
 type Stored = (Arc<str>, Totals, Fingerprint, Vec<Fingerprint>, Vec<Shape>, Vec<Cell>, usize);
 
 impl FileKind {
@@ -71,19 +71,33 @@ impl Record {
         let read = |(&version, bytes): (&u64, &[u8])| {
             let (stored, rest) = postcard::take_from_bytes(bytes).map_err(Error::internal)?;
             let (key, before, fingerprint, parts, shapes, footprint, list): Stored = stored;
-            let timed = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest));
-            let (time, rest) = timed.transpose().map_err(Error::internal)?.unwrap_or_default();
-            let hidden = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose();
-            let hidden = hidden.map_err(Error::internal)?.unwrap_or_default();
+            let (time, rest) = take_if_any(rest)?;
+            let (hidden, rest) = take_if_any(rest)?;
+            let (identities, _) = take_if_any(rest)?;
             let matches = lists.get(list).ok_or_else(misshapen)?.clone();
             let version = Version(version);
-            let batch =
-                Batch { version, fingerprint, parts, shapes, matches, footprint, time, hidden };
+            let batch = Batch {
+                version,
+                fingerprint,
+                parts,
+                shapes,
+                matches,
+                footprint,
+                time,
+                hidden,
+                identities,
+            };
             let batch = Arc::new(batch);
             Ok(Self { key, batch, before })
         };
         rows.map(read).collect()
     }
+}
+
+/// The value with which the `rest` of a record begins, or the default if the record has ended.
+fn take_if_any<'a, T: serde::Deserialize<'a> + Default>(rest: &'a [u8]) -> Result<(T, &'a [u8])> {
+    let taken = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest));
+    Ok(taken.transpose().map_err(Error::internal)?.unwrap_or_default())
 }
 
 impl KeyFile {
@@ -141,8 +155,9 @@ fn record_file(records: &[Record], level: u8, id: SegmentId) -> Result<NewFile> 
     let (mut rows, mut lists, mut places) = (vec![Vec::new()], Vec::new(), HashMap::new());
     let mut last = None;
     for Record { key, batch, before } in records {
-        let Batch { fingerprint, parts, shapes, footprint, matches, time, hidden, .. } =
-            Batch::clone(batch);
+        let Batch {
+            fingerprint, parts, shapes, footprint, matches, time, hidden, identities, ..
+        } = Batch::clone(batch);
         let list = match last {
             Some((same, list)) if same == matches => list,
             _ => {
@@ -156,8 +171,11 @@ fn record_file(records: &[Record], level: u8, id: SegmentId) -> Result<NewFile> 
         last = Some((matches, list));
         let stored: Stored = (key.clone(), *before, fingerprint, parts, shapes, footprint, list);
         let mut row = postcard::to_extend(&(stored, time), Vec::new()).map_err(Error::internal)?;
-        if hidden != Hidden::default() {
+        if hidden != Hidden::default() || !identities.is_empty() {
             row = postcard::to_extend(&hidden, row).map_err(Error::internal)?;
+        }
+        if !identities.is_empty() {
+            row = postcard::to_extend(&identities, row).map_err(Error::internal)?;
         }
         rows.push(row);
     }

@@ -117,6 +117,7 @@ impl Record {
             footprint,
             time,
             hidden,
+            identities: Default::default(),
         });
         Self { batch, ..self.clone() }
     }

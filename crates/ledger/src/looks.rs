@@ -12,7 +12,7 @@ use imbl::Vector;
 use serde::{Deserialize, Deserializer, Serialize};
 use skyweave_error::{Error, Result, Subject};
 
-use crate::{Commit, OwnerId, State, Version};
+use crate::{Commit, Identities, Level, OwnerId, State, Version};
 
 /// The ledger forgets the oldest hashes beyond these, which are those of some 40,000 small files.
 const MOST_HASHES_KEPT: usize = 1 << 17;
@@ -83,9 +83,23 @@ impl LatestLooks {
 }
 
 impl State {
+    /// The identities of the rows of `commit`, if it has them and they count at the ledger's level.
+    pub(crate) fn identities_of<'a>(&self, commit: &'a Commit) -> Option<&'a Identities> {
+        Some(&commit.identities).filter(|all| self.level >= Level::SECOND && !all.is_empty())
+    }
+
     /// Refuses a commit if a batch that its sender could not see may have some of its rows.
-    pub(crate) fn check_look(&self, name: &str, Commit { look, .. }: &Commit) -> Result<()> {
+    pub(crate) fn check_look(
+        &self,
+        name: &str,
+        commit @ Commit { look, .. }: &Commit,
+    ) -> Result<()> {
         let (Some(look), Some(catalog)) = (look, self.catalogs.get(name)) else { return Ok(()) };
+        if self.identities_of(commit).is_some()
+            && !self.catalogs.has_got_none_of(catalog, commit, look.version)
+        {
+            return Err(rows_came_meanwhile(name));
+        }
         let unseen = self.looks.batches.iter().rev().take_while(|(_, at, _)| *at > look.version);
         let mut rivals = unseen.filter(|(owner, ..)| *owner == catalog.id());
         match rivals.any(|(.., theirs)| theirs.shares_a_row_with(look)) {

@@ -323,7 +323,17 @@ impl Catalog {
         let hidden = Hidden { rows: changes.superseded.into(), ids: None };
         self.add(
             &key,
-            Batch { version, fingerprint, parts, shapes, matches, footprint, time, hidden },
+            Batch {
+                version,
+                fingerprint,
+                parts,
+                shapes,
+                matches,
+                footprint,
+                time,
+                hidden,
+                identities: Default::default(),
+            },
         );
         key
     }

@@ -87,6 +87,9 @@ pub struct Commit {
     /// Set if it changes a companion.
     #[serde(default)]
     pub edit: Option<Arc<crate::ObjectEdit>>,
+    /// Those of its rows, if its sender wants only rows that the catalog has never had. They count from level 2.
+    #[serde(default)]
+    pub identities: crate::Identities,
 }
 
 impl Publish {

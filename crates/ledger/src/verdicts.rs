@@ -238,7 +238,8 @@ impl State {
         let (Commit { key, part, call, look, .. }, rows) = (commit, commit.fingerprint.rows);
         let in_log =
             judging.room.as_mut().map(|room| room.for_next(&self.catalogs, catalog, commit));
-        let version = self.catalogs.commit(entry, commit, in_log)?;
+        let identities = self.identities_of(commit);
+        let version = self.catalogs.commit(entry, commit, in_log, identities)?;
         judging.room.iter_mut().for_each(|room| room.take(rows));
         self.calls.note(*call, Some(subject_of(catalog, key, *part)), version, rows);
         if target.is_saved() {
@@ -246,7 +247,7 @@ impl State {
         }
         commit.edit.iter().for_each(|edit| self.note_edit(catalog, edit));
         if part.is_none() {
-            if let Some(look) = look
+            if let Some(look) = look.as_ref().filter(|_| identities.is_none())
                 && let Some(stored) = self.catalogs.get(catalog)
             {
                 self.looks.note(stored.id(), version, look.clone());

@@ -6,6 +6,8 @@
 mod golden;
 #[path = "state/growth.rs"]
 mod growth;
+#[path = "state/identities.rs"]
+mod identities;
 #[path = "state/quotas.rs"]
 mod quotas;
 #[path = "state/sent.rs"]

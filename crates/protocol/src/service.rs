@@ -248,6 +248,10 @@ pub struct Ingest {
     /// What it asks of its association besides the radius.
     #[serde(default)]
     pub object_options: Option<Arc<skyweave_ledger::ObjectOptions>>,
+    /// Its `look` found none of its rows, and it is a `Conflict` if the catalog has ever had any.
+    /// A gateway of release 0.6 heeds only the look.
+    #[serde(default)]
+    pub wants_only_new: bool,
 }
 
 /// Which of a catalog's rows a batch takes out.
@@ -296,6 +300,7 @@ impl Ingest {
             hints: Hints::default(),
             withdraws: Withdraws::Nothing,
             object_options: None,
+            wants_only_new: false,
         }
     }
 }

@@ -8,8 +8,8 @@ use arrow_pyarrow::ToPyArrow;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use skyweave_client::{
-    self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Language, Match, Part,
-    Query, Radius, Running, Side, Source, Statement, TilingPolicy, Version,
+    self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Language, Look, Match,
+    Part, Query, Radius, Running, Side, Source, Statement, Subject, TilingPolicy, Version,
 };
 
 use crate::answer::Answer;
@@ -67,6 +67,7 @@ impl Outgoing {
             may_evolve,
             replaces,
             upserts,
+            only_new_after: None,
             associate: associate.map(association).transpose()?,
         };
         Ok(Self { batch, spare_key, is_keyed_later: false })
@@ -149,6 +150,30 @@ impl Sky {
             outgoing.batch.unless_retracted_earlier(receipt)
         };
         receipt_fields(python, waiter.wait_for_change(python, ingest)?)
+    }
+
+    /// The same for rows that a `look` did not find, which is its version and some hashes. If the catalog
+    /// may have had any, or the key is in use, there is no receipt. This then gives the places of those
+    /// that were taken out.
+    fn ingest_new<'py>(
+        &self,
+        python: Python<'py>,
+        outgoing: &Outgoing,
+        look: (u64, Vec<u64>),
+        waiter: Waiter,
+    ) -> PyResult<(Option<Bound<'py, PyDict>>, Vec<u64>)> {
+        let only_new_after = Some(Look::new(Version(look.0), look.1).into());
+        let batch = Batch { only_new_after, ..outgoing.batch.clone() };
+        let ingest = || match self.0.ingest(batch, waiter.call()) {
+            Ok(receipt) => Ok((Some(receipt), Vec::new())),
+            Err(refusal) => match refusal.subject() {
+                Some(Subject::RowsCameMeanwhile | Subject::Key) => Ok((None, Vec::new())),
+                Some(Subject::RowsTakenOut(places)) => Ok((None, places.clone())),
+                _ => Err(refusal),
+            },
+        };
+        let (receipt, taken_out) = waiter.wait_for_change(python, ingest)?;
+        Ok((receipt.map(|receipt| receipt_fields(python, receipt)).transpose()?, taken_out))
     }
 
     fn receipt<'py>(

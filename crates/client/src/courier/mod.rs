@@ -104,6 +104,7 @@ impl Courier {
             && !skyweave_ledger::is_companion(&ingest.catalog)
             && ingest.part.is_none()
             && ingest.replaces.is_empty()
+            && !ingest.wants_only_new
             && !ingest.has_guessed_types;
         if !is_plain || ingest.must_repeat || ingest.must_be_new || !has_fitting_size {
             return None;

@@ -68,6 +68,7 @@ impl<'a> Pending<'a> {
             look,
             withdrawal: None,
             edit: None,
+            identities: Default::default(),
         };
         Self { ingest, target, commit, seen, sought: None }
     }

@@ -147,6 +147,10 @@ impl Writer {
         self.receipts.check_radii_of_batch((&ingest.catalog, &sorted), &ingest.matches).await?;
         stopwatch.lap("sort");
         let mut batch = Pending::new(ingest, target, sorted.fingerprint, &sorted.seen);
+        if let Some(look) = ingest.look.as_ref().filter(|_| ingest.wants_only_new) {
+            let identified = self.identify_new_rows((&ingest.catalog, look), &sorted);
+            batch.commit.identities = Box::pin(identified).await?;
+        }
         if let Some(is_tallied) = is_tallied {
             let route = Box::pin(self.stage_alone(ingest, &sorted, stopwatch)).await?;
             let edit = Edit::Seed { sorted: &sorted, is_tallied };

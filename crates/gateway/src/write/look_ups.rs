@@ -15,7 +15,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::tombstones_for;
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_ledger::{
-    Catalog, Entry, IdList, Ids, Layout, Reservation, State, Version, Versions, Withdrawal,
+    Catalog, Entry, IdList, Ids, Layout, Reservation, Snapshot, State, Version, Versions,
+    Withdrawal,
 };
 use skyweave_protocol::{Ingest, Stopwatch, Withdraws};
 use skyweave_query::{Plan, Task};
@@ -79,6 +80,18 @@ impl Writer {
     pub(super) async fn rows_with_ids(
         &self,
         (state, catalog): (&State, &Catalog),
+        sought: (&IdList, Version),
+        columns: &[usize],
+    ) -> Result<Vec<RecordBatch>> {
+        let shown = |range| state.catalogs.rows_having(catalog, range, state.version());
+        self.rows_among((state, catalog), shown, sought, columns).await
+    }
+
+    /// The same among the rows that `having` gives for a range of ids.
+    pub(super) async fn rows_among(
+        &self,
+        (state, catalog): (&State, &Catalog),
+        having: impl Fn(Ids) -> Snapshot,
         (ids, since): (&IdList, Version),
         columns: &[usize],
     ) -> Result<Vec<RecordBatch>> {
@@ -91,7 +104,7 @@ impl Writer {
                 Ok((ids.range()?, Arc::new(Task::looking_up((&name, &layout), ids, &columns)?)))
             };
             let (range, task) = self.view.workers.lane(false).compute(compile).await?;
-            let mut rows = state.catalogs.rows_having(catalog, range, state.version());
+            let mut rows = having(range);
             let later = Versions { oldest: Version(since.0 + 1), newest: state.version() };
             let Some(versions) = rows.versions.shared_with(later) else {
                 return Ok::<_, Error>(stream::empty().boxed());

@@ -41,6 +41,7 @@ mod save;
 mod seeded_ids;
 mod settling;
 mod shares;
+mod taken_out;
 mod turns;
 mod withdrawing;
 

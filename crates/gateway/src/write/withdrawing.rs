@@ -95,11 +95,11 @@ fn unknown_ids(catalog: &str, first: &str, count: usize) -> Error {
     ))
 }
 
-fn as_text(ids: &ArrayRef) -> Result<ArrayRef> {
+pub(super) fn as_text(ids: &ArrayRef) -> Result<ArrayRef> {
     cast(ids, &DataType::Utf8).map_err(Error::internal)
 }
 
-fn each_text(texts: &ArrayRef) -> impl Iterator<Item = &str> {
+pub(super) fn each_text(texts: &ArrayRef) -> impl Iterator<Item = &str> {
     texts.as_string::<i32>().iter().flatten()
 }
 

@@ -49,6 +49,7 @@ fn entry(rows: Staged, batches: Vec<Sent>) -> Publish {
             look,
             withdrawal: Default::default(),
             edit: None,
+            identities: Default::default(),
         }
     };
     let batches = batches.into_iter().map(commit).collect();

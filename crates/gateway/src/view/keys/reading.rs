@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use arrow::array::ArrayRef;
 use futures::future::try_join_all;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Catalog, FileKind, KeyFile, Members, NodeId, Record, State, Version};
+use skyweave_ledger::{
+    Batch, Catalog, FileKind, Ids, KeyFile, Members, NodeId, Record, State, Version, Versions,
+};
 use skyweave_protocol::{Excerpt, race};
 use skyweave_runtime::peers::PATIENCE;
 use skyweave_store::fresh_id;
@@ -111,6 +113,46 @@ impl Keys {
             Some(last) if records.len() == count || last == catalog.filed.through() => Ok(records),
             _ => Err(lacking()),
         }
+    }
+
+    /// Shows `visit` the batches of `catalog` that may have any of these `ids`, and whose versions are
+    /// `chosen`. Only a sixteenth of one file is in memory at a time.
+    pub(crate) async fn visit_batches(
+        &self,
+        (state, catalog): (&State, &Catalog),
+        ids: Ids,
+        chosen: fn(&Catalog, Versions) -> Vec<Versions>,
+        mut visit: impl FnMut(&Batch) -> Result<()>,
+    ) -> Result<()> {
+        let overlap = |theirs: Ids| !theirs.shared_with(ids).is_empty();
+        let mut reads = Vec::new();
+        for file in catalog.filed.of_kind(FileKind::Records) {
+            for &(stretch, _) in file.ids.iter().filter(|(_, theirs)| overlap(*theirs)) {
+                let ranges =
+                    chosen(catalog, stretch).into_iter().map(|it| it.oldest.0..=it.newest.0);
+                let ranges = Vec::from_iter(ranges);
+                reads.extend((!ranges.is_empty()).then(|| read_of(file, ranges, usize::MAX)));
+            }
+        }
+        let mut show = |Record { batch, .. }: &Record| match overlap(batch.fingerprint.ids) {
+            true => visit(batch),
+            false => Ok(()),
+        };
+        for read in reads {
+            self.read_records(state, catalog, vec![read]).await?.iter().try_for_each(&mut show)?;
+        }
+        let first_unfiled = Version(catalog.filed.through().0 + 1);
+        let unfiled =
+            chosen(catalog, Versions { oldest: first_unfiled, newest: Version(u64::MAX) });
+        let is_chosen = |Record { batch, .. }: &&Record| {
+            let later = &unfiled[unfiled.partition_point(|it| it.newest < batch.version)..];
+            later.first().is_some_and(|it| it.contains(batch.version))
+        };
+        catalog
+            .unfiled_records()
+            .take_while(|_| !unfiled.is_empty())
+            .filter(is_chosen)
+            .try_for_each(show)
     }
 
     async fn read_records(
