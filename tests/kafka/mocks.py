@@ -13,6 +13,10 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, Producer, TopicPartition
 
 PATIENCE_SECONDS = 120
 
+# Kafka's numbers for some kinds of request, and for some errors.
+PRODUCE, FETCH, LIST_OFFSETS, METADATA, OFFSET_FETCH, END_TRANSACTION = 0, 1, 2, 3, 9, 26
+UNKNOWN_SERVER_ERROR, UNKNOWN_TOPIC, NOT_LEADER, NOT_ENOUGH_REPLICAS = -1, 3, 6, 19
+
 # The Python client starts a mock too, but cannot make, trim or delete its topics.
 _library = ctypes.CDLL(cimpl.__file__)
 
@@ -30,11 +34,11 @@ class Pointer(ctypes.c_void_p):
 class Broker:
     """It keeps the last 5 MB of each partition."""
 
-    def __init__(self):
+    def __init__(self, brokers=1):
         quiet, none = _call("conf_new", gives=Pointer), ctypes.c_size_t(0)
         _call("conf_set", quiet, "log_level", "3", None, none)
         self._client = _call("new", 0, quiet, None, none, gives=Pointer)
-        self._mock = _call("mock_cluster_new", self._client, 1, gives=Pointer)
+        self._mock = _call("mock_cluster_new", self._client, brokers, gives=Pointer)
         self._ask("group_initial_rebalance_delay_ms", 10)
         self.address = _call("mock_cluster_bootstraps", self._mock, gives=ctypes.c_char_p).decode()
         self.settings = {"bootstrap.servers": self.address}
@@ -55,10 +59,31 @@ class Broker:
     def trim(self, topic, partition, before):
         assert self._ask("partition_delete_records", topic, partition, ctypes.c_int64(before)) == 0
 
-    def set_up(self, is_up):
-        assert self._ask("broker_set_up" if is_up else "broker_set_down", 1) == 0
+    def set_up(self, is_up, broker=1):
+        assert self._ask("broker_set_up" if is_up else "broker_set_down", broker) == 0
 
-    def send(self, topic, values, partitions=1, in_transaction=False):
+    def set_error(self, topic, error):
+        self._ask("topic_set_error", topic, error)
+
+    def move_leader(self, topic, partition, broker):
+        assert self._ask("partition_set_leader", topic, partition, broker) == 0
+
+    def fail(self, request, *errors):
+        """Answers the next requests of this kind with these codes."""
+        codes, count = (ctypes.c_int * len(errors))(*errors), ctypes.c_size_t(len(errors))
+        self._ask("push_request_errors_array", ctypes.c_int16(request), count, codes)
+
+    def stop_failing(self, request):
+        self._ask("clear_request_errors", ctypes.c_int16(request))
+
+    def hide_behind(self, port, versions):
+        """Sends clients to a proxy, and speaks only these `versions` of some kinds of request."""
+        self._ask("broker_set_host_port", 1, "127.0.0.1", port)
+        for request, version in versions.items():
+            self._ask("set_apiversion", *map(ctypes.c_int16, (request, 0, version)))
+        self.settings = {"bootstrap.servers": f"127.0.0.1:{port}"}
+
+    def send(self, topic, values, partitions=1, in_transaction=False, aborts=False):
         """Deals the `values` to the first few partitions. Each lot is stored on its own."""
         own = {"transactional.id": uuid.uuid4().hex} if in_transaction else {}
         producer = Producer(self.settings | own | {"enable.idempotence": True, "log_level": 3})
@@ -69,7 +94,9 @@ class Broker:
             producer.produce(topic, value, partition=number % partitions)
         assert producer.flush(PATIENCE_SECONDS) == 0
         if in_transaction:
-            producer.commit_transaction(PATIENCE_SECONDS)
+            (producer.abort_transaction if aborts else producer.commit_transaction)(
+                PATIENCE_SECONDS
+            )
 
     def consumer(self, group="reader"):
         return closing(Consumer(self.settings | {"group.id": group, "enable.auto.commit": False}))
@@ -80,6 +107,10 @@ class Broker:
             found = consumer.list_topics(topic, PATIENCE_SECONDS).topics[topic].partitions
             places = [TopicPartition(topic, number) for number in sorted(found)]
             return [consumer.get_watermark_offsets(it, PATIENCE_SECONDS)[1] for it in places]
+
+    def commit(self, group, topic, offset, note):
+        with self.consumer(group) as consumer:
+            consumer.commit(offsets=[TopicPartition(topic, 0, offset, note)], asynchronous=False)
 
     def committed(self, group, topic, partitions=1):
         with self.consumer(group) as consumer:

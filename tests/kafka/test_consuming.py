@@ -10,15 +10,12 @@ import pyarrow as pa
 import pytest
 
 import skyweave
-from skyweave.kafka import settings
 from skyweave.kafka.alerts import Alerts
-from skyweave.kafka.chain import Chain, Link, PlaceLost, Witness
+from skyweave.kafka.chain import Link, Witness
 from skyweave.kafka.neighbours import without_rivals
-from skyweave.kafka.repeats import Sieve
-from skyweave.kafka.storing import Storer
-from tests.kafka.conftest import ALERT, alert, alerts
+from skyweave.kafka.troubles import PlaceLost
+from tests.kafka.conftest import ALERT, CANDIDATE, alert, alerts
 from tests.kafka.mocks import PATIENCE_SECONDS, Registry, as_file, as_registered, record
-from tests.kafka.test_settings import SOUND
 from tests.local_cluster import BINARY
 
 BAD = {"bad_messages": {"topic": "bad"}}
@@ -296,25 +293,6 @@ def test_a_running_consumer_notices_that_its_batches_are_gone(site):
         site.check_stores(process, range(11))
 
 
-def test_a_run_that_slept_through_a_restore_takes_back_what_its_successor_has_stored(site):
-    (path := site.folder / "own.toml").write_text(SOUND + "associate = 1")
-    own, sky = settings.of_consumer(str(path)), site.sky
-    rows = [alert(number)["candidate"] | {"kafka_offset": number} for number in range(9)]
-    rows = Alerts(pa.Table.from_pylist(rows), "candid", "ra", "dec")
-    lost, refilled = Chain("in", 0), Chain("in", 0)
-    lost.last = Link("lost", 7, 3)
-    sleeper, successor = (
-        Storer(sky, own, chain, Sieve(sky, "none"), (None, lambda _: None))
-        for chain in (lost, refilled)
-    )
-    successor.store(rows.part(0, 6))
-    sleeper.store(rows.part(3, 9))
-    assert len(site.ids()) == 12 and successor.has_rival_among([lost.last])
-    for storer in successor, sleeper:
-        storer.take_back_repeats()
-    assert site.ids() == list(range(9))
-
-
 def test_an_older_copy_is_noticed_though_it_gives_the_lost_version_again(tmp_path):
     def store(sky, key):
         return Link.of(sky.ingest("alerts", {"id": [1], "ra": [1.0], "dec": [1.0]}, key=key))
@@ -349,3 +327,17 @@ def test_batches_are_cut_only_and_always_where_two_alerts_could_share_an_object(
     for run, following in zip(runs, [*runs[1:], None], strict=True):
         assert len(run) % 2 == 0 and not are_rivals[np.ix_(run, run)].any()
         assert following is None or are_rivals[np.ix_(run, following[:2])].any()
+
+
+def test_alerts_with_one_id_get_their_own_pairs_and_keep_a_field_that_has_a_namesake(site):
+    schema = record("alert", candid="long", dec="double", candidate=CANDIDATE)
+    sent = [alert(1, ra=ra) | {"candid": 1, "dec": dec} for ra, dec in [(10.0, 2.0), (20.0, 7.0)]]
+    site.sky.ingest("stars", {"id": [8, 9], "ra": [10.0, 20.0], "dec": [2.0, 2.0]})
+    site.broker.create("in")
+    site.broker.send("in", [as_file(schema, it) for it in sent])
+    with site.running("consume", match={"stars": 1}, wait_seconds=1) as process:
+        site.wait_for(process, site.has_read_all)
+    receipts = [site.sky.receipt("alerts", batch.key) for batch in site.sky.batches("alerts")]
+    assert [it.matches["stars"]["right_id"].to_pylist() for it in receipts] == [[8], [9]]
+    rows = site.sky.search("alerts").to_arrow().sort_by("ra")
+    assert rows["alert_dec"].to_pylist() == [None, 7] and "alert_candid" not in rows.schema.names

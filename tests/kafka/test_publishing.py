@@ -6,12 +6,15 @@ import math
 import shutil
 import signal
 import subprocess
+from types import SimpleNamespace
 
 import pyarrow as pa
+import pytest
 
 import skyweave
 from skyweave.kafka.as_json import objects_of
-from tests.kafka.mocks import PATIENCE_SECONDS
+from skyweave.kafka.enriching import enriched
+from tests.kafka.mocks import PATIENCE_SECONDS, PRODUCE, UNKNOWN_SERVER_ERROR, UNKNOWN_TOPIC
 from tests.kafka.test_consuming import restored
 from tests.local_cluster import BINARY
 
@@ -131,6 +134,68 @@ def test_a_lost_place_is_asked_for_and_expired_matches_are_null(site):
     assert [message["matches"] for message in published(site)[1:]] == [None, None, {}]
 
 
+def test_no_row_overtakes_one_that_the_broker_has_refused(site):
+    site.broker.create("out")
+    for first in range(0, 12_000, 4000):
+        site.sky.ingest("alerts", visit(*range(first, first + 4000)))
+    site.broker.fail(PRODUCE, UNKNOWN_SERVER_ERROR)
+    with site.running("publish") as process:
+        site.wait_for(process, lambda: site.broker.ends("out") >= [12_000])
+        ids = ids_once_it_has(site, process, 0)
+    assert list(dict.fromkeys(ids)) == list(range(12_000))
+
+
+@pytest.mark.parametrize("owners", [[None] * 3, [[1], [2], None]])
+def test_rows_that_share_an_id_are_told_apart_whatever_their_own_object_ids(site, owners):
+    site.broker.create("out")
+    rows = {"id": [5, 5, 6], "ra": [2.0, 1.0, 3.0], "dec": [0.0] * 3, "object_id": owners}
+    site.sky.ingest("alerts", rows)
+    with site.running("publish") as process:
+        ids_once_it_has(site, process, 6)
+    told = [(it["row"]["ra"], it.get("occurrence"), it["object"]) for it in published(site)]
+    assert told == [(1, None, None), (2, 2, None), (3, None, None)]
+
+
+def test_nothing_is_sent_with_settings_that_do_not_suit_the_catalog(site):
+    site.broker.create("out")
+    site.sky.ingest("alerts", visit(1))
+    site.sky.sql("SELECT id AS number FROM alerts").save("saved")
+    for settings, said in (
+        ({"columns": ["Id", "ra"]}, "'Id'"),
+        ({"catalog": "saved"}, "saved result"),
+    ):
+        with site.running("publish", **settings) as process:
+            assert process.wait(PATIENCE_SECONDS) == 2 and said in process.log()
+    assert published(site) == []
+
+
+def test_no_row_is_sent_until_there_is_a_topic_for_removals(site):
+    for topic in "out", "gone":
+        site.broker.create(topic)
+    site.broker.set_error("gone", UNKNOWN_TOPIC)
+    site.sky.ingest("alerts", visit(1))
+    site.sky.withdraw("alerts", [1])
+    with site.running("publish", removals_topic="gone") as process:
+        site.wait_for(process, lambda: "(gone)" in process.log() or published(site))
+        assert published(site) == []
+        site.broker.set_error("gone", 0)
+        assert ids_once_it_has(site, process, 1) == [1]
+
+
+def test_an_object_is_never_left_out_because_its_version_went_while_it_was_read(site, monkeypatch):
+    sky, match = site.sky, skyweave.Sky.match
+    sky.ingest("alerts", visit(1), associate=skyweave.Associate(1))
+    change = next(sky.follow("alerts"))
+
+    def match_too_late(*arguments, **options):
+        sky.expire(before=sky.drop("alerts"))
+        return match(*arguments, **options)
+
+    monkeypatch.setattr(skyweave.Sky, "match", match_too_late)
+    with pytest.raises(skyweave.NotFound):
+        enriched(sky, SimpleNamespace(catalog="alerts"), change, "id")
+
+
 def test_every_type_of_column_becomes_json():
     columns = {
         'a"\\': ['"\n\\é', None],
@@ -144,11 +209,12 @@ def test_every_type_of_column_becomes_json():
         "band": pa.array(["g", None]).dictionary_encode(),
         "far": pa.array([[0], [2**62]], pa.list_(pa.timestamp("ms"))),
         "nothing": pa.nulls(2),
+        "never": pa.array([2**62, None], pa.timestamp("ms")),
     }
     full, empty = (json.loads(row, parse_constant=int) for row in objects_of(pa.table(columns)))
     assert empty == dict.fromkeys(columns)
     assert list(full.values()) == [
         *('"\n\\é', 2**64 - 1, 18.3, 1.2345678901234567e-300, True),
         *("2027-01-10T03:04:00.000000000Z", "/w==", [{"x": None, "y": "YQ=="}], "g"),
-        *(["1970-01-01T00:00:00"], None),
+        *(["1970-01-01T00:00:00"], None, None),
     ]

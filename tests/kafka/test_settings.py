@@ -9,6 +9,7 @@ import pytest
 import skyweave
 from skyweave.kafka import clients, settings
 from tests.documents.reader import ROOT
+from tests.kafka.mocks import PATIENCE_SECONDS
 from tests.local_cluster import BINARY
 
 SOUND = (
@@ -26,7 +27,9 @@ SOUND = (
         ("match.gaia = -1", "gaia"),
         ("within.watch = 2", "'within.watch' is wrong"),
         ("within.watch = 1\nmatch.watch = 1", "in both"),
-        ("match.gaia = { radius = 1, kind = 2 }", "'match.gaia' is wrong"),
+        ("match.gaia = { radius = 1, colums = 2 }", "no setting 'match.gaia.colums'; try columns"),
+        ('associate = { time = "jd" }', "'associate.radius' is missing"),
+        ("id = 5", "id"),
         ('associate = { radius = 1, position = "last" }', "'associate' is wrong"),
         ('bad_messages.topic = "in"', "among the topics"),
         ('registry.url = "file:///etc"', "registry.url"),
@@ -41,6 +44,18 @@ def test_a_wrong_setting_is_named(tmp_path, line, named):
     (path := tmp_path / "alerts.toml").write_text(SOUND + line)
     with pytest.raises(skyweave.InvalidInput, match=named):
         clients.new_consumer(settings.of_consumer(str(path)).kafka)
+
+
+def test_a_pattern_that_kafka_would_read_otherwise_is_refused(tmp_path):
+    (path := tmp_path / "alerts.toml").write_text(SOUND.replace('"in"', r"'^night_\d+'"))
+    with pytest.raises(skyweave.InvalidInput, match=r"write \[0-9\]"):
+        settings.of_consumer(str(path))
+
+
+@pytest.mark.parametrize("job", ["consume", "publish"])
+def test_settings_that_are_refused_leave_no_store(site, job):
+    with site.running(job, store=str(site.folder / "new"), kafka={"no.such": 1}) as process:
+        assert process.wait(PATIENCE_SECONDS) == 2 and not (site.folder / "new").exists()
 
 
 def test_the_command_says_how_to_get_the_library(tmp_path):

@@ -1,7 +1,6 @@
 """Makes rows of the messages of one partition, and sets aside those that can give none."""
 
 import itertools
-from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -11,17 +10,15 @@ from confluent_kafka import Message
 
 from skyweave import _native
 from skyweave._tables import Names
-from skyweave.kafka.avro import BadMessage, Records, Unwrapper, decoded
+from skyweave.kafka.avro import Records, Unwrapper, decoded
 from skyweave.kafka.settings import Consuming
+from skyweave.kafka.troubles import BadMessage, Misfit, Trial
 
 OFFSET = "kafka_offset"
 """The column that has the offset of each row's message."""
 
 _DETECTIONS = ("candidate", "diaSource")
 _IDS = ("candid", "diaSourceId", "id")
-
-Refuse = Callable[[int, str], None]
-"""Takes the offset of a bad message, and the reason."""
 
 
 class Alerts(NamedTuple):
@@ -47,36 +44,70 @@ class Alerts(NamedTuple):
         ]
 
 
-def alerts_in(messages: list[Message], settings: Consuming, refuse: Refuse) -> Iterator[Alerts]:
-    """A table for each run of `messages` that have one schema. An empty message has no rows."""
-    unwrap, found = Unwrapper(settings.registry), []
-    for message in messages:
-        offset = message.offset() or 0
+class Reading:
+    """What some messages of one partition have given: tables of `alerts`, and the bad messages."""
+
+    def __init__(self, messages: list[Message]) -> None:
+        self.messages = {message.offset() or 0: message for message in messages}
+        self.alerts: list[Alerts] = []
+        self._reasons: dict[int, BadMessage] = {}
+
+    def refuse(self, offset: int, reason: BadMessage) -> None:
+        """Notes that the message at `offset` is bad."""
+        self._reasons.setdefault(offset, reason)
+
+    def first_misfit(self) -> str | None:
+        """Which is the first message that other settings might read, and why these cannot."""
+        misfits = (at for at, reason in self._reasons.items() if isinstance(reason, Misfit))
+        if (offset := min(misfits, default=None)) is None:
+            return None
+        message, reason = self.messages[offset], self._reasons[offset]
+        return f"{message.topic()}/{message.partition()} at offset {offset}: {reason!s:.2000}"
+
+    def take_bad_before(self, end: float) -> list[tuple[int, Message | None, str]]:
+        """Each bad message before an offset, with its own offset and its reason, just once."""
+        due = sorted(offset for offset in self._reasons if offset < end)
+        return [(at, self.messages[at], str(self._reasons.pop(at))) for at in due]
+
+
+def read(messages: list[Message], settings: Consuming, trial: Trial) -> Reading:
+    """Makes a table of each run of `messages` with one schema. An empty message has no rows."""
+    reading, unwrap, found = Reading(messages), Unwrapper(settings.registry), []
+    for offset, message in reading.messages.items():
         try:
             # A compacted topic deletes a key by a message with no value.
             if (value := message.value()) is not None:
                 found.append((offset, unwrap(value)))
         except BadMessage as reason:
-            refuse(offset, str(reason))
+            reading.refuse(offset, reason)
     for _, same in itertools.groupby(found, lambda each: each[1].heading):
         run = list(same)
         try:
-            if tables := _decoded(run, refuse):
-                yield _valid(_flattened(pa.concat_tables(tables), settings), refuse)
+            if not (tables := _decoded(run, settings, reading)):
+                continue
+            alerts = _valid(_flattened(pa.concat_tables(tables), settings), settings, reading)
         except BadMessage as reason:
             for offset, _ in run:
-                refuse(offset, str(reason))
+                reading.refuse(offset, reason)
+            continue
+        if alerts.table.num_rows:
+            reading.alerts.append(alerts)
+            trial.note_read(alerts.table.schema.names)
+    return reading
 
 
-def _decoded(run: list[tuple[int, Records]], refuse: Refuse) -> list[pa.Table]:
+def _decoded(
+    run: list[tuple[int, Records]], settings: Consuming, reading: Reading
+) -> list[pa.Table]:
     """Halves the run until each message that cannot be read stands alone."""
     try:
         table = decoded(run[0][1].heading, (records.blocks for _, records in run))
     except BadMessage as reason:
         if len(run) > 1:
-            middle = len(run) // 2
-            return _decoded(run[:middle], refuse) + _decoded(run[middle:], refuse)
-        refuse(run[0][0], str(reason))
+            halves = run[: len(run) // 2], run[len(run) // 2 :]
+            return [table for half in halves for table in _decoded(half, settings, reading)]
+        # Another registry has other schemas under the same numbers.
+        reading.refuse(run[0][0], Misfit(reason) if settings.registry else reason)
         return []
     offsets = np.repeat([offset for offset, _ in run], [records.count_ for _, records in run])
     own = [at for at, name in enumerate(table.schema.names) if name != OFFSET]
@@ -87,7 +118,7 @@ def _flattened(records: pa.Table, settings: Consuming) -> Alerts:
     """The fields of each alert's detection, and then its own that are plain or are to be kept."""
     structures = {field.name for field in records.schema if pa.types.is_struct(field.type)}
     if settings.detection is not None and settings.detection not in structures:
-        raise BadMessage(f"it has no record called '{settings.detection}'")
+        raise Misfit(f"it has no record called '{settings.detection}'")
     detection = settings.detection or next((it for it in _DETECTIONS if it in structures), None)
     columns: dict[str, tuple[pa.Field, pa.ChunkedArray]] = {}
     for outer, values in zip(records.schema, records.columns, strict=True):
@@ -99,11 +130,25 @@ def _flattened(records: pa.Table, settings: Consuming) -> Alerts:
     columns.pop(OFFSET, None)
     for outer, values in zip(records.schema, records.columns, strict=True):
         is_plain = not (pa.types.is_nested(outer.type) or pa.types.is_binary(outer.type))
-        if is_plain or outer.name in settings.keep:
-            columns.setdefault(outer.name, (outer, values))
+        if not (is_plain or outer.name in settings.keep):
+            continue
+        _, inner = columns.setdefault(outer.name, (outer, values))
+        if inner is not values and (own := _unless_the_same(values, inner)) is not None:
+            name = f"alert_{outer.name}"
+            columns[name] = outer.with_name(name).with_nullable(True), own
     schema = pa.schema(field for field, _ in columns.values())
     table = pa.Table.from_arrays([values for _, values in columns.values()], schema=schema)
     return Alerts(table, *_roles(schema, settings))
+
+
+def _unless_the_same(values: pa.ChunkedArray, others: pa.ChunkedArray) -> pa.ChunkedArray | None:
+    """The `values`, with a null wherever the `others` say the same, unless that leaves nothing."""
+    if values.equals(others):
+        return None
+    pairs = zip(values.to_pylist(), others.to_pylist(), strict=True)
+    rows = [row if str(value) != str(other) else None for row, (value, other) in enumerate(pairs)]
+    own = values.take(pa.array(rows, pa.int64()))
+    return own if own.null_count < len(own) else None
 
 
 def _roles(schema: pa.Schema, settings: Consuming) -> tuple[str, str, str]:
@@ -111,14 +156,14 @@ def _roles(schema: pa.Schema, settings: Consuming) -> tuple[str, str, str]:
     id = named.id or next((name for name in _IDS if name in schema.names), "")
     kind = schema.field(id).type if id in schema.names else pa.null()
     if not (pa.types.is_integer(kind) or pa.types.is_string(kind)):
-        raise BadMessage(f"it has no id called {named.id or ' or '.join(_IDS)}")
+        raise Misfit(f"it has no id called {named.id or ' or '.join(_IDS)}")
     position = _native.position_columns(schema, named)
     if len(position) < 2 or not all(pa.types.is_floating(schema.field(it).type) for it in position):
-        raise BadMessage("it has no position in degrees, or none under the names that are set")
+        raise Misfit("it has no position in degrees, or none under the names that are set")
     return id, position[0], position[1]
 
 
-def _valid(alerts: Alerts, refuse: Refuse) -> Alerts:
+def _valid(alerts: Alerts, settings: Consuming, reading: Reading) -> Alerts:
     """The store would refuse the same rows, but only one at a time."""
     ra, dec = alerts.degrees()
     has_position = (ra >= -360) & (ra <= 720) & (np.abs(dec) <= 90)
@@ -128,5 +173,8 @@ def _valid(alerts: Alerts, refuse: Refuse) -> Alerts:
     offsets = alerts.table[OFFSET].to_numpy()
     for row in bad:
         flaw = f"position is {ra[row]}, {dec[row]}" if has_id[row] else f"{alerts.id} is null"
-        refuse(int(offsets[row]), f"its {flaw}")
+        is_named = any(
+            settings.ingest[role] for role in (("ra", "dec") if has_id[row] else ("id",))
+        )
+        reading.refuse(int(offsets[row]), (Misfit if is_named else BadMessage)(f"its {flaw}"))
     return alerts.where(~np.isin(offsets, offsets[bad]))

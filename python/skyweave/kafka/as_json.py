@@ -57,6 +57,8 @@ def _texts(values: pa.ChunkedArray) -> Any:
         return values.cast(pa.string())
     if pa.types.is_timestamp(kind) or pa.types.is_date(kind) or pa.types.is_time(kind):
         values = pc.replace_substring(values.cast(pa.string()), " ", "T")
+        # Arrow writes its complaint in the place of a time that it cannot spell.
+        values = pc.if_else(pc.starts_with(values, "<"), _NULL, values)
     write = json.dumps if pa.types.is_string(values.type) else encoded
     return pa.array(map(write, _in_python(values)), pa.string(), size=len(values))
 

@@ -4,21 +4,21 @@ A message of ZTF's is a whole file, schema and all. One of Rubin's is a zero, th
 schema in a registry, and one record. The records of either kind are put in one file in memory.
 """
 
+import functools
+import json
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 
 from skyweave import InvalidInput, _native
 from skyweave.kafka.registry import Registry
+from skyweave.kafka.troubles import BadMessage, Misfit
 
 _FILE_START = b"Obj\x01"
 _MARKER = bytes(16)
 _MOST_RECORDS = 100_000
-
-
-class BadMessage(Exception):
-    """The message itself is at fault. The text says how."""
+_MOST_FIXED_BYTES_PER_BYTE = 100
 
 
 class Records(NamedTuple):
@@ -35,7 +35,7 @@ class Unwrapper:
 
     def __init__(self, registry: Registry | None) -> None:
         self._registry = registry
-        self._last_heading = b"?" * 64
+        self._last_heading, self._fixed_bytes = b"?" * 64, 0
         self._headings: dict[bytes, bytes | None] = {}
 
     def __call__(self, message: bytes) -> Records:
@@ -51,19 +51,23 @@ class Unwrapper:
             raise BadMessage("it is an Avro file that is damaged or cut short") from None
 
     def _registered(self, tag: bytes) -> bytes:
+        if (number := int.from_bytes(tag, "big", signed=True)) < 0:
+            raise BadMessage(f"no schema can have the number {number}")
         if tag not in self._headings:
             if self._registry is None:
-                raise BadMessage("its schema would be in a registry, and the settings name none")
-            schema = self._registry.schema(int.from_bytes(tag, "big"))
+                raise Misfit("its schema would be in a registry, and the settings name none")
+            schema = self._registry.schema(number)
             entry = schema and b"\x16avro.schema" + _encoded(len(schema)) + schema
             self._headings[tag] = entry and _FILE_START + b"\x02" + entry + b"\0"
         if not (heading := self._headings[tag]):
-            raise BadMessage(f"the registry has no schema {int.from_bytes(tag, 'big')}")
+            raise Misfit(f"the registry has no schema {number}")
         return heading
 
     def _of_file(self, file: bytes) -> Records:
         if not file.startswith(self._last_heading):
-            self._last_heading = file[: _end_of_heading(file)]
+            entries, end = _heading_of(file)
+            self._fixed_bytes = _bytes_of_fixed_fields(entries.get(b"avro.schema", b""))
+            self._last_heading = file[:end]
         at = len(self._last_heading) + len(_MARKER)
         marker, blocks, total = file[len(self._last_heading) : at], [], 0
         while at < len(file):
@@ -75,6 +79,9 @@ class Unwrapper:
             at, total = end + len(marker), total + count
         if not 0 < total <= _MOST_RECORDS:
             raise BadMessage(f"it has {total:,} records, and should have 1 to {_MOST_RECORDS:,}")
+        # A null takes as much memory as a value, so a short message could otherwise fill a machine.
+        if self._fixed_bytes * total > _MOST_FIXED_BYTES_PER_BYTE * len(file):
+            raise BadMessage("its fields of the type 'fixed' are far larger than it is itself")
         return Records(self._last_heading, b"".join(blocks), total)
 
 
@@ -87,15 +94,27 @@ def decoded(heading: bytes, blocks: Iterable[bytes]) -> pa.Table:
         raise BadMessage(str(cause).rsplit("; copy it again", 1)[0]) from None
 
 
-def _end_of_heading(file: bytes) -> int:
-    count, at = _number(file, len(_FILE_START))
+def _heading_of(file: bytes) -> tuple[dict[bytes, bytes], int]:
+    """Its entries, and where it ends."""
+    (count, at), texts = _number(file, len(_FILE_START)), []
     while count:
         if count < 0:
             _, at = _number(file, at)
         for _ in range(2 * abs(count)):
-            at = _end_of_bytes(file, at)
+            start, at = _number(file, at)[1], _end_of_bytes(file, at)
+            texts.append(file[start:at])
         count, at = _number(file, at)
-    return at
+    return dict(zip(texts[::2], texts[1::2], strict=True)), at
+
+
+@functools.lru_cache(maxsize=16)
+def _bytes_of_fixed_fields(schema: bytes) -> int:
+    parts: list[dict[str, Any]] = []
+    try:
+        json.loads(schema, object_hook=parts.append)
+        return sum(abs(it["size"]) for it in parts if it.get("type") == "fixed")
+    except (ValueError, TypeError, KeyError, RecursionError):
+        raise BadMessage("it is an Avro file that has no sound schema") from None
 
 
 def _end_of_bytes(file: bytes, at: int) -> int:

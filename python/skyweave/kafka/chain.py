@@ -1,4 +1,4 @@
-"""Keeps a consumer's place in the store itself, as a chain of batches for each partition.
+"""Lets the store itself say how far a partition has been read, by a chain of batches.
 
 The key of each batch is made from the one before it. So however two runs cut the messages, only
 one of them can store the next batch, and the last batch of the chain says where to go on.
@@ -8,11 +8,13 @@ import hashlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from skyweave import Batch, NotFound, Receipt, Sky
+from skyweave import Batch, Catalog, NotFound, Receipt, Sky
+from skyweave.kafka.troubles import PlaceLost
 
 
-class PlaceLost(Exception):
-    """The store or the topic has changed, so the job must find out again where to go on."""
+def summary_of(sky: Sky, catalog: str) -> Catalog | None:
+    """What the `catalog` holds, if there is one."""
+    return next((own for own in sky.catalogs() if own.name == catalog), None)
 
 
 class Link(NamedTuple):
@@ -36,7 +38,7 @@ class Chain:
     """The batches of one partition. `last` is None until there is one."""
 
     def __init__(self, topic: str, partition: int) -> None:
-        self.prefix = f"kafka/{topic}/{partition}/"
+        self.address, self.prefix = (topic, partition), f"kafka/{topic}/{partition}/"
         self.last: Link | None = None
         self.last_kept: Link | None = None
         """If its batches had to be listed, the last that has not been retracted."""
@@ -48,6 +50,11 @@ class Chain:
         key, version, rows = self.last
         return self.prefix + hashlib.sha256(f"{key} {version} {rows}".encode()).hexdigest()[:20]
 
+    def catch_up(self, sky: Sky, catalog: str) -> None:
+        """Moves past the batches that other runs have added."""
+        while link := _stored_under(sky, catalog, self.next_key()):
+            self.last = link
+
 
 def find_ends(sky: Sky, catalog: str, hints: dict[Chain, Link | None]) -> None:
     """Moves each chain to its end. A hint is a link that was in it, and saves listing them all."""
@@ -55,8 +62,7 @@ def find_ends(sky: Sky, catalog: str, hints: dict[Chain, Link | None]) -> None:
     for chain, hint in hints.items():
         if hint is not None and hint.key.startswith(chain.prefix) and hint.is_in(sky, catalog):
             chain.last = hint
-            while link := _stored_under(sky, catalog, chain.next_key()):
-                chain.last = link
+            chain.catch_up(sky, catalog)
         elif first := _stored_under(sky, catalog, chain.next_key()):
             unhinted.append((first.version, chain))
     if unhinted:
@@ -84,27 +90,22 @@ class Witness:
 
     def __init__(self, sky: Sky, catalog: str) -> None:
         self._sky, self._catalog = sky, catalog
-        newest = [each.version for each in sky.catalogs() if each.name == catalog]
-        self._since = max(0, newest[0] - 1) if newest else 0
-        self._newest: Link | None = None
+        own = summary_of(sky, catalog)
+        self._since = max(0, own.version - 1) if own else 0
+        self.newest: Link | None = None
+        """The catalog's newest batch at the last check. It vouches for all that are older."""
         self.check([])
 
-    def check(self, links: Iterable[Link | None]) -> list[Link]:
-        """Raises `PlaceLost` unless the store has these `links`, and all that it had before.
-
-        It gives the batches that have come since it last looked.
-        """
+    def check(self, links: Iterable[Link | None]) -> None:
+        """Raises `PlaceLost` unless the store has these `links`, and all that it had before."""
         try:
             listed = [Link.of(batch) for batch in self._sky.batches(self._catalog, self._since)]
         except NotFound:
             if self._since:
                 raise PlaceLost("the store has been restored, or the catalog dropped") from None
             listed = []
-        # The newest batch that was seen before vouches for all that are older.
-        expected = {link for link in (self._newest, *links) if link and link.version > self._since}
+        expected = {link for link in (self.newest, *links) if link and link.version > self._since}
         if lost := expected.difference(listed):
             raise PlaceLost(f"the store no longer has the batch {min(lost).key}")
-        fresh = [link for link in listed if link != self._newest]
         if listed:
-            self._newest, self._since = listed[-1], listed[-1].version - 1
-        return fresh
+            self.newest, self._since = listed[-1], listed[-1].version - 1

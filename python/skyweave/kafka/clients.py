@@ -1,4 +1,4 @@
-"""Makes Kafka's clients with the settings that the promises need, and tells their errors apart."""
+"""Makes Kafka's clients, with the settings that the promises need."""
 
 import logging
 import math
@@ -8,8 +8,9 @@ from typing import Any, TypeVar
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer
 
-from skyweave import Denied, Error, InvalidInput, Unavailable
+from skyweave import InvalidInput, Unavailable
 from skyweave.kafka.settings import TIMEOUT_SECONDS, Kafka
+from skyweave.kafka.troubles import translated
 
 _log = logging.getLogger(__package__)
 
@@ -33,9 +34,17 @@ _CONSUMER_MUSTS = {
     "group.protocol": "classic",
     "partition.assignment.strategy": "roundrobin",
 }
-_PRODUCER_DEFAULTS = {"compression.type": "lz4", "queue.buffering.max.kbytes": 64 * 1024}
+_PRODUCER_DEFAULTS = {
+    "compression.type": "lz4",
+    "queue.buffering.max.kbytes": 64 * 1024,
+    # A broker takes any sequence number from a producer that it has not yet heard from, or has
+    # forgotten. A request that is already on its way could then overtake one that is refused.
+    "max.in.flight.requests.per.connection": 1,
+}
 _PRODUCER_MUSTS = {
     "enable.idempotence": True,
+    # Without this, the messages behind one that has failed are still sent.
+    "enable.gapless.guarantee": True,
     "acks": "all",
     "transactional.id": None,
     "delivery.report.only.error": True,
@@ -43,21 +52,6 @@ _PRODUCER_MUSTS = {
 # One table of settings serves both clients, and each would warn of those that are for the other.
 _ONLY_FOR_CONSUMERS = ("group.", "session.", "heartbeat.", "fetch.", "queued.", "max.poll.")
 _ONLY_FOR_PRODUCERS = ("compression.", "linger.", "batch.", "queue.", "partitioner")
-
-
-def translated(error: KafkaError) -> Error:
-    """Only `Unavailable` is worth another try."""
-    name, said = error.name(), f"Kafka says: {error.str()}"
-    # A broker that is cut off during a sign-in is reported under the same names.
-    was_cut_off = "Disconnected" in said or "Broker transport failure" in said
-    is_refused = "AUTH" in name or "SASL" in name or (name == "_SSL" and "certificate" in said)
-    if is_refused and not was_cut_off:
-        return Denied(f"{said}; check the settings for signing in, and your rights")
-    if name in ("MSG_SIZE_TOO_LARGE", "RECORD_LIST_TOO_LARGE"):
-        return InvalidInput(f"{said}; raise message.max.bytes, here and for the topic")
-    if name in ("_INVALID_ARG", "INVALID_SESSION_TIMEOUT", "TOPIC_EXCEPTION", "INVALID_RECORD"):
-        return InvalidInput(f"{said}; mend the settings")
-    return Unavailable(said)
 
 
 def _made(kind: Callable[[Kafka], _Client], given: Kafka, musts: Kafka, hooks: Kafka) -> _Client:
@@ -99,7 +93,7 @@ class Outlet:
     def __init__(self, given: Kafka) -> None:
         self._failure: KafkaError | None = None
         own = {name: it for name, it in given.items() if not name.startswith(_ONLY_FOR_CONSUMERS)}
-        hooks = {"error_cb": _heed, "on_delivery": self._note}
+        hooks = {"error_cb": self._heed, "on_delivery": self._note}
         self._producer = _made(Producer, _PRODUCER_DEFAULTS | own, _PRODUCER_MUSTS, hooks)
 
     def send(self, topic: str, value: bytes | None, key: bytes | None, **more: Any) -> None:
@@ -109,6 +103,10 @@ class Outlet:
         except BufferError:
             self.flush()
             self._producer.produce(topic, value, key, **more)
+        except KafkaException:
+            # If an earlier message has failed, that is the cause.
+            self.flush()
+            raise
 
     def flush(self) -> None:
         """Returns once the brokers have all that was sent."""
@@ -125,12 +123,18 @@ class Outlet:
         finally:
             self._producer.poll(0)
         if found.error is not None:
-            raise KafkaException(found.error)
+            said = f"{found.error.str()} ({topic})"
+            raise KafkaException(KafkaError(found.error.code(), said))
         return list(found.partitions)
 
     def close(self) -> None:
         """Drops what is still waiting, which could otherwise overtake what is sent again."""
         self._producer.purge()
+
+    def _heed(self, error: KafkaError) -> None:
+        # The report on the message that has failed says why, and this only says that all must stop.
+        if error.name() != "_GAPLESS_GUARANTEE":
+            _heed(error)
 
     def _note(self, error: KafkaError | None, _: Message) -> None:
         self._failure = self._failure or error

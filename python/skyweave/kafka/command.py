@@ -13,10 +13,9 @@ from confluent_kafka import KafkaException
 
 import skyweave
 from skyweave.kafka import settings
-from skyweave.kafka.chain import PlaceLost
-from skyweave.kafka.clients import translated
 from skyweave.kafka.consumer import consume
 from skyweave.kafka.publisher import publish
+from skyweave.kafka.troubles import PASSING, translated
 
 _log = logging.getLogger(__package__)
 
@@ -36,11 +35,9 @@ def main(job: str, path: str) -> NoReturn:
     stop, code = _stop_at_a_signal(), 0
     try:
         if job == "consume":
-            consuming = settings.of_consumer(path)
-            _keep_at(partial(consume, consuming), consuming.store.open, stop)
+            _keep_at(partial(consume, settings.of_consumer(path)), stop)
         else:
-            publishing = settings.of_publisher(path)
-            _keep_at(partial(publish, publishing), publishing.store.open, stop)
+            _keep_at(partial(publish, settings.of_publisher(path)), stop)
     except skyweave.Error as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
         code = _EXIT_CODES.get(type(error), 1)
@@ -51,20 +48,15 @@ def main(job: str, path: str) -> NoReturn:
     os._exit(code)
 
 
-def _keep_at(
-    job: Callable[[skyweave.Sky, threading.Event], None],
-    open_store: Callable[[], skyweave.Sky],
-    stop: threading.Event,
-) -> None:
+def _keep_at(job: Callable[[threading.Event], None], stop: threading.Event) -> None:
     """A job keeps nothing that it cannot find again, so it mends any fault by beginning anew."""
     while not stop.is_set():
         try:
             try:
-                with open_store() as sky:
-                    job(sky, stop)
+                job(stop)
             except KafkaException as failure:
                 raise translated(failure.args[0]) from failure
-        except (PlaceLost, skyweave.Unavailable, skyweave.OutcomeUnknown) as reason:
+        except PASSING as reason:
             _log.warning("beginning again: %s", reason)
             stop.wait(_PAUSE_SECONDS)
 

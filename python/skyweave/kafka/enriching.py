@@ -1,14 +1,14 @@
 """Makes the messages of one batch: each row with its matches and its object."""
 
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from skyweave import Change, InvalidInput, NotFound, OutcomeUnknown, Receipt, Sky, Unavailable
+from skyweave import Change, NotFound, OutcomeUnknown, Receipt, Sky, Unavailable
 from skyweave._follower import receipt_at, rows_at
 from skyweave.kafka.alerts import OFFSET
 from skyweave.kafka.as_json import encoded, objects_of
@@ -34,7 +34,8 @@ class Enriched:
     def messages(self, columns: list[str] | None) -> Iterator[tuple[bytes, bytes]]:
         """The key and the value of each row's message, in order."""
         names = self.rows.schema.names
-        rows = self.rows.sort_by([(it, "ascending") for it in (OFFSET, self.id) if it in names])
+        rows, occurrences = _in_order(self.rows, self.id), Counter[object]()
+        has_owners = "object_id" in names and not pa.types.is_nested(rows["object_id"].type)
         tables = [
             (encoded(name).encode(), _by_row(it)) for name, it in (self.matches or {}).items()
         ]
@@ -45,7 +46,7 @@ class Enriched:
         for start in range(0, rows.num_rows, _ROWS_AT_ONCE):
             some = rows.slice(start, _ROWS_AT_ONCE)
             ids = some[self.id].to_pylist()
-            owners = some["object_id"].to_pylist() if "object_id" in names else [None] * len(ids)
+            owners = some["object_id"].to_pylist() if has_owners else [None] * len(ids)
             shown = some if columns is None else some.select([it for it in columns if it in names])
             for id, owner, row in zip(ids, owners, objects_of(shown), strict=True):
                 lists = [
@@ -54,13 +55,25 @@ class Enriched:
                 ]
                 matches = b"null" if self.matches is None else b"{%s}" % b",".join(lists)
                 owned = b"null" if owner is None else objects.get(owner) or _bare_object(owner)
-                value = b'%s,"row":%s,"matches":%s,"object":%s}' % (
+                occurrences[id] += 1
+                value = b'%s%s,"row":%s,"matches":%s,"object":%s}' % (
                     self.heading,
+                    b',"occurrence":%d' % occurrences[id] if occurrences[id] > 1 else b"",
                     row,
                     matches,
                     owned,
                 )
                 yield str(id if owner is None else owner).encode(), value
+
+
+def _in_order(rows: pa.Table, id: str) -> pa.Table:
+    """By offset and id, and then by all their values, so that the order is the same every time."""
+    keys = {"id": rows[id]}
+    if OFFSET in rows.schema.names and pa.types.is_integer(rows[OFFSET].type):
+        keys = {"offset": rows[OFFSET]} | keys
+    if pc.count_distinct(rows[id]).as_py() < rows.num_rows:
+        keys["values"] = pa.array(objects_of(rows), pa.large_binary())
+    return rows.take(pc.sort_indices(pa.table(keys), [(name, "ascending") for name in keys]))
 
 
 def enriched(sky: Sky, settings: Publishing, change: Change, id: str) -> Enriched | None:
@@ -77,7 +90,9 @@ def enriched(sky: Sky, settings: Publishing, change: Change, id: str) -> Enriche
     matches = objects = None
     if not receipt.expired:
         matches = {name: _pairs(receipt, name) for name in receipt.matches}
-        objects = _objects(sky, catalog, change, rows) if "object_id" in rows.schema.names else None
+        if any(pairs is None for pairs in matches.values()):
+            receipt_at(sky, catalog, change)  # This raises if a restore or a drop is the cause.
+        objects = None if receipt._objects is None else _objects(sky, catalog, change, rows)
     return Enriched(heading[:-1].encode(), rows, id, matches, objects)
 
 
@@ -93,21 +108,21 @@ def _pairs(receipt: Receipt, name: str) -> pa.Table | None:
 
 
 def _objects(sky: Sky, catalog: str, change: Change, rows: pa.Table) -> pa.Table | None:
-    """The objects of these `rows`, as the batch left them."""
+    """The objects of these `rows`, as the batch left them, or `NotFound` if that is gone."""
+    if "object_id" not in rows.schema.names or not pa.types.is_integer(rows["object_id"].type):
+        return None
     if not (wanted := pc.count_distinct(rows["object_id"]).as_py()):
         return None
     for radius in _OBJECT_RADII_ARCSEC:
-        try:
-            pairs = sky.match(
-                catalog,
-                f"{catalog}@objects",
-                radius,
-                batch=change.key,
-                columns={"right": ["*"]},
-                where="left.object_id = right.object_id",
-            ).to_arrow()
-        except (NotFound, InvalidInput):  # The column is the sender's own.
-            return None
+        pairs = sky.match(
+            catalog,
+            f"{catalog}@objects",
+            radius,
+            batch=change.key,
+            at=change.version,
+            columns={"right": ["*"]},
+            where="left.object_id = right.object_id",
+        ).to_arrow()
         if pc.count_distinct(pairs["right_id"]).as_py() == wanted:
             break
     names = [

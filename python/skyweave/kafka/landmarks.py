@@ -1,87 +1,95 @@
-"""Notices that a topic has been made again under a running consumer.
+"""Checks that a partition is still the one that was read, by fetching a message of it again.
 
-If the new topic is long enough by the next fetch, librdkafka goes on at the old offset and says
-nothing. So a message that was read before is fetched again, before anything after it is stored.
+An offset proves nothing. If a topic is made again, and is long enough by the next fetch, librdkafka
+goes on at the old offset and says nothing, and Kafka takes a late commit for the old topic.
 """
 
 import time
 import zlib
+from collections.abc import Collection
+from typing import NamedTuple
 
-from confluent_kafka import Message, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, KafkaException, Message, TopicPartition
 
 from skyweave import Unavailable
-from skyweave.kafka.chain import PlaceLost
 from skyweave.kafka.clients import new_consumer
 from skyweave.kafka.settings import TIMEOUT_SECONDS, Kafka
+from skyweave.kafka.troubles import translated
 
-Place = tuple[str, int]
+Address = tuple[str, int]
 """A topic, and the number of one of its partitions."""
 
-_QUIET_CHECK_SECONDS = 10.0
 _LITTLE_AT_A_TIME = {
     "max.partition.fetch.bytes": 16 << 10,
     "queued.min.messages": 1,
     "fetch.wait.max.ms": 10,
     "fetch.min.bytes": 1,
 }
+_NO_MESSAGE = ("_PARTITION_EOF", "_AUTO_OFFSET_RESET")
 
 
-class Landmarks:
-    """One message of each partition, and a client of its own to fetch them."""
+class Landmark(NamedTuple):
+    """Enough of a message to know it again."""
+
+    offset: int
+    time: int
+    checksum: int
+
+    @classmethod
+    def of(cls, message: Message) -> "Landmark":
+        """That of a `message`."""
+        return cls(
+            message.offset() or 0, message.timestamp()[1], zlib.crc32(message.value() or b"")
+        )
+
+
+class Scout:
+    """Looks into partitions with a client of its own, which leaves the consumer where it is."""
 
     def __init__(self, kafka: Kafka) -> None:
         self._consumer = new_consumer(kafka | _LITTLE_AT_A_TIME, tells_of_ends=True)
-        self._marks: dict[Place, tuple[int, object]] = {}
-        self._all_checked = time.monotonic()
 
-    def check(self, arrived: dict[Place, list[Message]]) -> None:
-        """Raises `PlaceLost` unless what has `arrived` is of the same topics as all before it."""
-        for place, messages in arrived.items():
-            self._marks.setdefault(place, _mark_of(messages[0]))
-        places = set(arrived)
-        if time.monotonic() > self._all_checked + _QUIET_CHECK_SECONDS:
-            places, self._all_checked = set(self._marks), time.monotonic()
-        for place, message in self._fetched(places).items():
-            if message.error() is None and _mark_of(message) == self._marks[place]:
+    def oldest_offsets(self, addresses: Collection[Address]) -> dict[Address, int]:
+        """Where each partition begins now.
+
+        The two usual ways can give a later offset. A query for both watermarks gives the high one
+        twice if half of it fails, and a fetch from `OFFSET_BEGINNING` trusts an old answer.
+        """
+        asked = [TopicPartition(*address, OFFSET_BEGINNING) for address in addresses]
+        answers = self._consumer.offsets_for_times(asked, TIMEOUT_SECONDS) if asked else []
+        for answer in answers:
+            if answer.error is not None:
+                raise KafkaException(answer.error)
+            if answer.offset < 0:
+                raise Unavailable(f"Kafka did not say where {answer.topic} begins")
+        return {(it.topic, it.partition): it.offset for it in answers}
+
+    def first_messages(self, offsets: dict[Address, int]) -> dict[Address, Message]:
+        """The first message of each partition from its offset on, if it has that offset and any."""
+        found: dict[Address, Message] = {}
+        if awaited := set(offsets):
+            self._consumer.assign([TopicPartition(*at, offset) for at, offset in offsets.items()])
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while awaited:
+            if time.monotonic() > deadline:
+                raise Unavailable("Kafka did not give a message of {}/{}".format(*min(awaited)))
+            message = self._consumer.poll(0.25)
+            if message is None or (address := address_of(message)) not in awaited:
                 continue
-            oldest, _ = self._consumer.get_watermark_offsets(
-                TopicPartition(*place), TIMEOUT_SECONDS
-            )
-            if oldest <= self._marks.pop(place)[0]:
-                raise PlaceLost("{}/{} no longer has a message that was read".format(*place))
-        self._marks |= {place: _mark_of(messages[-1]) for place, messages in arrived.items()}
-
-    def forget(self) -> None:
-        """The consumer has lost its partitions."""
-        self._marks = {}
+            if (error := message.error()) is None:
+                found[address] = message
+            elif error.name() not in _NO_MESSAGE:
+                raise translated(error)
+            awaited.remove(address)
+            self._consumer.incremental_unassign([TopicPartition(*address)])
+        return found
 
     def close(self) -> None:
         """Closes its client."""
         self._consumer.close()
 
-    def _fetched(self, places: set[Place]) -> dict[Place, Message]:
-        """The first message or error that comes from each mark on."""
-        found: dict[Place, Message] = {}
-        if not places:
-            return found
-        self._consumer.assign([TopicPartition(*place, self._marks[place][0]) for place in places])
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while len(found) < len(places):
-            if time.monotonic() > deadline:
-                raise Unavailable("Kafka did not give a message a second time")
-            if (message := self._consumer.poll(0.25)) is not None:
-                place = place_of(message)
-                if place in places and place not in found:
-                    found[place] = message
-                    self._consumer.incremental_unassign([TopicPartition(*place)])
-        return found
 
-
-def place_of(message: Message) -> Place:
+def address_of(message: Message) -> Address:
     """An error may be of no topic or partition."""
     partition = message.partition()
     return message.topic() or "", -1 if partition is None else partition
-
-
-def _mark_of(message: Message) -> tuple[int, object]:
-    return message.offset() or 0, (message.timestamp(), zlib.crc32(message.value() or b""))

@@ -1,5 +1,6 @@
 """`skyweave kafka publish`: reads some batches ahead, and sends their rows in order."""
 
+import difflib
 import logging
 import queue
 import threading
@@ -12,10 +13,11 @@ from typing import NamedTuple
 from skyweave import Change, InvalidInput, NotFound, Sky, Unavailable
 from skyweave.kafka.as_json import encoded
 from skyweave.kafka.bookmark import Bookmark, Place
-from skyweave.kafka.chain import Link, PlaceLost
+from skyweave.kafka.chain import Link, summary_of
 from skyweave.kafka.clients import Outlet, new_consumer
 from skyweave.kafka.enriching import Enriched, enriched
 from skyweave.kafka.settings import Publishing
+from skyweave.kafka.troubles import PlaceLost
 
 _log = logging.getLogger(__package__)
 
@@ -35,12 +37,16 @@ class _Read(NamedTuple):
     batch: Future[Enriched | None] | None
 
 
-def publish(settings: Publishing, sky: Sky, stop: threading.Event) -> None:
+def publish(settings: Publishing, stop: threading.Event) -> None:
     """Sends the catalog's rows until it is told to `stop`, or meets a fault."""
     with (
         closing(Outlet(settings.kafka)) as outlet,
         closing(new_consumer(settings.kafka)) as consumer,
+        settings.store.open() as sky,
     ):
+        # Rows would be sent again and again if their removals had nowhere to go.
+        if settings.removals_topic is not None:
+            outlet.partitions_of(settings.removals_topic)
         partitions, bookmark = outlet.partitions_of(settings.topic), Bookmark(consumer, settings)
         bookmark.save(saved := bookmark.read(partitions).in_store(sky, settings.catalog))
         _log.info("sending what came to %s after version %d", settings.catalog, saved.version)
@@ -145,13 +151,22 @@ class _Reader:
                 f"the batch '{change.key}' has over {_MOST_ROWS:,} rows, which is too many to "
                 f"publish; to go on after it, set since = {change.version}"
             )
-        catalog = self._settings.catalog
-        self._id = self._id or next(
-            (it.id for it in self._sky.catalogs() if it.name == catalog), None
-        )
-        if self._id is None:
-            raise NotFound(f"there is no catalog '{catalog}' any more")
+        self._id = self._id or _id_column(self._sky, self._settings)
         return self._threads.submit(enriched, self._sky, self._settings, change, self._id)
+
+
+def _id_column(sky: Sky, settings: Publishing) -> str:
+    """Also refuses settings that do not suit the catalog."""
+    if (own := summary_of(sky, settings.catalog)) is None:
+        raise NotFound(f"there is no catalog '{settings.catalog}' any more")
+    if own.id is None:
+        raise InvalidInput(f"'{own.name}' is a saved result, and has no batches; name a catalog")
+    for name in (it for it in settings.columns or [] if it not in own.schema.names):
+        near = difflib.get_close_matches(name, own.schema.names, 1) or own.schema.names[:20]
+        raise InvalidInput(
+            f"'{own.name}' has no column '{name}' for 'columns'; try {', '.join(near)}"
+        )
+    return own.id
 
 
 def _room_for(change: Change) -> int:

@@ -28,7 +28,7 @@ class Registry:
     ) -> None:
         if not url.startswith(("http://", "https://")) or "@" in url:
             raise InvalidInput("'registry.url' must begin with http:// or https://, and no user")
-        self._url, self._context = url.rstrip("/"), ssl.create_default_context(cafile=authority)
+        self.url, self._context = url.rstrip("/"), ssl.create_default_context(cafile=authority)
         pair = base64.b64encode(f"{user}:{password or ''}".encode()).decode()
         self._sign_in = f"Bearer {token}" if token else user and f"Basic {pair}"
         self._schemas: dict[int, bytes] = {}
@@ -49,7 +49,7 @@ class Registry:
             return self._schemas[number]
 
     def _fetch(self, number: int) -> bytes | None:
-        request = urllib.request.Request(address := f"{self._url}/schemas/ids/{number}")
+        request = urllib.request.Request(address := f"{self.url}/schemas/ids/{number}")
         if self._sign_in:
             request.add_unredirected_header("Authorization", self._sign_in)
         try:

@@ -1,76 +1,70 @@
-"""Finds the alerts that a catalog has already, by their ids and positions.
+"""Stores only the alerts that a catalog has never had, which are known by their ids and positions.
 
-Offsets cannot tell that once a topic has been made again, or another program has stored some of it.
+A look finds those that the catalog shows. The commit of the rest says when that look was made, and
+the store refuses it if any of them has come since, or was there before and has been taken out.
 """
 
-import threading
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+import zlib
 from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from skyweave import InvalidInput, NotFound, Sky
+from skyweave import InvalidInput, NotFound, Receipt, Sky
 from skyweave.kafka.alerts import Alerts
+from skyweave.kafka.chain import summary_of
 
 _SAME_PLACE_ARCSEC = 0.001
 
-_Identity = tuple[object, float, float]
+Identity = tuple[object, float, float]
 
 
-class Sieve:
-    """Lets through only the alerts that a catalog lacks. A consumer's threads share it."""
+class Look(NamedTuple):
+    """Which of some alerts a catalog showed at a `version`."""
 
-    def __init__(self, sky: Sky, catalog: str) -> None:
-        self._sky, self._catalog = sky, catalog
-        self._claimed: set[_Identity] = set()
-        self._freed = threading.Condition()
-
-    @contextmanager
-    def claiming(self, alerts: Alerts) -> Iterator[None]:
-        """Waits until no other thread is storing any of these `alerts`, and keeps it so."""
-        own = set(_identities(alerts))
-        with self._freed:
-            self._freed.wait_for(lambda: self._claimed.isdisjoint(own))
-            self._claimed |= own
-        try:
-            yield
-        finally:
-            with self._freed:
-                self._claimed -= own
-                self._freed.notify_all()
-
-    def unstored(self, alerts: Alerts) -> Alerts:
-        """The first copy of each that the catalog lacks."""
-        first_rows = {it: row for row, it in reversed(list(enumerate(_identities(alerts))))}
-        is_kept = np.zeros(alerts.table.num_rows, bool)
-        is_kept[list(first_rows.values())] = True
-        is_kept &= ~are_stored(self._sky, self._catalog, alerts)
-        return alerts if is_kept.all() else alerts.where(is_kept)
+    version: int
+    is_stored: np.ndarray
 
 
-def _identities(alerts: Alerts) -> list[_Identity]:
+def identities_of(alerts: Alerts) -> list[Identity]:
+    """The id and the position of each."""
     ra, dec = (half.tolist() for half in alerts.degrees())
     return list(zip(alerts.table[alerts.id].to_pylist(), ra, dec, strict=True))
 
 
-def are_stored(sky: Sky, catalog: str, alerts: Alerts, at: int | None = None) -> np.ndarray:
-    """For each of the `alerts`, whether the `catalog` has it, now or `at` some version."""
+def look_for(sky: Sky, catalog: str, alerts: Alerts) -> Look | None:
+    """None if the look's version has expired or was lost before its answer was read."""
     ids, (ra, dec) = alerts.table[alerts.id], alerts.degrees()
     places = pa.table({"id": np.arange(len(ids)), "ra": ra, "dec": dec})
     is_stored = np.zeros(len(ids), bool)
-    with suppress(NotFound):
-        match = partial(sky.match, places, catalog, _SAME_PLACE_ARCSEC, unit="deg", frame="icrs")
+    match = partial(sky.match, places, catalog, _SAME_PLACE_ARCSEC, unit="deg", frame="icrs")
+    try:
         try:
-            near = match(at=at, where=_between_its_ids(alerts))
+            near = match(where=_between_its_ids(alerts))
         except InvalidInput:  # The catalog has other ids, and will say so when these are stored.
-            near = match(at=at)
+            near = match()
         rows, theirs = near.to_arrow().select(["left_id", "right_id"]).columns
-        is_same = pc.equal(ids.take(rows).cast(pa.string()), theirs.cast(pa.string()))
-        is_stored[rows.filter(is_same).to_numpy()] = True
-    return is_stored
+    except NotFound:
+        return None if summary_of(sky, catalog) else Look(0, is_stored)
+    is_same = pc.equal(ids.take(rows).cast(pa.string()), theirs.cast(pa.string()))
+    is_stored[rows.filter(is_same).to_numpy()] = True
+    return Look(near.version, is_stored)
+
+
+def ingest_if_new(
+    sky: Sky, catalog: str, alerts: Alerts, look: Look, **options: Any
+) -> Receipt | list[Identity]:
+    """Stores `alerts` that the `look` did not find. If it no longer holds or the key is in use,
+    this stores nothing, and gives those of the alerts that are now known to have been taken out.
+    """
+    identities = identities_of(alerts)
+    # A ledger below level 2 tells rivals by these. Two that are equal by chance cost another look.
+    hashes = [zlib.crc32(repr(identity).encode()) for identity in identities]
+    with sky._outgoing(catalog, alerts.table, **options) as (native, batch, call, receipt_of):
+        fields, taken_out = native.ingest_new(batch(), (look.version, hashes), call)
+        return receipt_of(fields) if fields else [identities[row] for row in taken_out]
 
 
 def _between_its_ids(alerts: Alerts) -> dict[str, str] | None:

@@ -1,6 +1,7 @@
 """Reads the TOML file of a consumer or a publisher, and refuses whatever is wrong in it."""
 
 import difflib
+import inspect
 import os
 import re
 import sys
@@ -11,7 +12,8 @@ from pathlib import Path
 from typing import Any
 
 import skyweave
-from skyweave import InvalidInput, _batch, association
+from skyweave import InvalidInput, _batch, _motion, association
+from skyweave._tables import Names
 from skyweave.kafka.registry import Registry
 
 if sys.version_info >= (3, 11):
@@ -128,6 +130,8 @@ def of_consumer(path: str) -> Consuming:
         with file.section("bad_messages") as bad:
             bad_topic, bad_kafka = bad.take("topic", str), _kafka(bad, kafka)
         topics = file.names("topics", _REQUIRED)
+        for pattern in (it for it in topics if it.startswith("^")):
+            _check_pattern(pattern)
         if bad_topic and bad_kafka is kafka and any(_covers(it, bad_topic) for it in topics):
             raise InvalidInput(f"'{bad_topic}' is among the topics that are read; choose another")
         wait_seconds = file.take("wait_seconds", int | float, 0.25)
@@ -210,13 +214,21 @@ def _kafka(section: _Section, default: Any = _REQUIRED) -> Kafka:
     return kafka
 
 
-def _covers(subscription: str, topic: str) -> bool:
+def _check_pattern(pattern: str) -> None:
+    """librdkafka reads it as POSIX does, where Python's additions silently match no topic."""
     try:
-        return (
-            bool(re.match(subscription, topic)) if subscription[0] == "^" else subscription == topic
-        )
+        re.compile(pattern)
     except re.error as cause:
-        raise InvalidInput(f"'{subscription}' is not a pattern ({cause}); mend it") from None
+        raise InvalidInput(f"'{pattern}' is not a pattern ({cause}); mend it") from None
+    if found := re.search(r"\\(?![wWsSbB])[A-Za-z]|\(\?", pattern):
+        raise InvalidInput(
+            f"Kafka's patterns have no '{found[0]}', so '{pattern}' would match nothing; "
+            "write [0-9] for a digit, and plain brackets for a group"
+        )
+
+
+def _covers(subscription: str, topic: str) -> bool:
+    return bool(re.match(subscription, topic)) if subscription[0] == "^" else subscription == topic
 
 
 def _ingest(file: _Section) -> dict[str, Any]:
@@ -233,6 +245,9 @@ def _ingest(file: _Section) -> dict[str, Any]:
         arguments = given if isinstance(given, dict) else {"level": given}
         options["match"][name] = _made(f"within.{name}", skyweave.Within, arguments)
     options["associate"] = _made("associate", skyweave.Associate, file.take("associate", object))
+    id, ra, dec, frame, null, *motion = (options[name] for name in _INGEST_OPTIONS.split())
+    Names.checked(id, ra, dec, None, frame, None, null, None)
+    _motion.declared("", *motion)
     _batch.matches(options["match"], None)
     association.asked(options["associate"])
     return options
@@ -241,9 +256,19 @@ def _ingest(file: _Section) -> dict[str, Any]:
 def _made(name: str, kind: Callable[..., object], given: Any) -> object:
     if not isinstance(given, dict):
         return given
-    if "prior" in given:
-        given = given | {"prior": _made(f"{name}.prior", skyweave.Prior, given["prior"])}
+    section, arguments = _Section(given, f"{name}."), {}
+    parameters = inspect.signature(kind).parameters
+    for argument in parameters:
+        if (value := section.take(argument, object)) is not None:
+            is_prior = argument == "prior"
+            arguments[argument] = (
+                _made(f"{name}.prior", skyweave.Prior, value) if is_prior else value
+            )
+    section.check_nothing_is_left()
+    for argument, parameter in parameters.items():
+        if parameter.default is parameter.empty and argument not in arguments:
+            raise InvalidInput(f"'{name}.{argument}' is missing; add it")
     try:
-        return kind(**given)
-    except (TypeError, InvalidInput) as cause:
+        return kind(**arguments)
+    except InvalidInput as cause:
         raise InvalidInput(f"'{name}' is wrong: {cause}") from None

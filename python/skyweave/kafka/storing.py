@@ -1,97 +1,109 @@
 """Stores the alerts of one partition, and finds the messages to blame if the store refuses them."""
 
+import math
+import time
 import uuid
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
+from typing import Any
 
 import numpy as np
 
-from skyweave import Conflict, InvalidInput, Sky
-from skyweave.kafka.alerts import OFFSET, Alerts, Refuse
-from skyweave.kafka.chain import Chain, Link, PlaceLost
-from skyweave.kafka.neighbours import reach_arcsec, without_rivals
-from skyweave.kafka.repeats import Sieve, are_stored
-from skyweave.kafka.settings import Consuming
+from skyweave import Conflict, InvalidInput, Sky, Unavailable
+from skyweave.kafka.alerts import OFFSET, Alerts, Reading
+from skyweave.kafka.bad_messages import BadMessages
+from skyweave.kafka.chain import Chain, Link, summary_of
+from skyweave.kafka.neighbours import batches_of
+from skyweave.kafka.repeats import Identity, Look, identities_of, ingest_if_new, look_for
+from skyweave.kafka.settings import TIMEOUT_SECONDS, Consuming
+from skyweave.kafka.troubles import BadMessage, Trial
 
 
 class Storer:
-    """Adds to one chain during one round.
-
-    `settle(offset)` must make sure that the bad messages before an offset have been reported.
-    """
+    """Adds one round's `reading` of a partition to its chain, and reports its bad messages."""
 
     def __init__(
         self,
         sky: Sky,
         settings: Consuming,
         chain: Chain,
-        sieve: Sieve,
-        bad: tuple[Refuse, Callable[[int], None]],
+        trial: Trial,
+        bad: BadMessages,
+        reading: Reading,
     ) -> None:
-        self._sky, self._settings, self._chain, self._sieve = sky, settings, chain, sieve
-        self._refuse, self._settle = bad
-        self.stored: dict[Link, Alerts] = {}
+        self._sky, self._settings, self._chain = sky, settings, chain
+        self._trial, self._bad, self._reading = trial, bad, reading
+        self._taken_out: set[Identity] = set()
+        self._refused_once: set[int] = set()
 
-    def store(self, alerts: Alerts) -> None:
-        """Stores those of the `alerts` that the catalog lacks."""
-        pending, is_sound = [alerts], cache(lambda: self._are_columns_sound(alerts))
-        with self._sieve.claiming(alerts):
+    def store_all(self) -> None:
+        """Stores those of the alerts that the catalog has never had."""
+        for alerts in self._reading.alerts:
+            pending, is_sound = [alerts], cache(partial(self._are_columns_sound, alerts))
+            stood_at, deadline = self._chain.last, time.monotonic() + TIMEOUT_SECONDS
             while pending:
                 if (part := pending.pop()).table.num_rows:
                     pending += reversed(self._store_until_refused(part, is_sound))
-
-    def has_rival_among(self, links: list[Link]) -> bool:
-        """Whether any of these is another run's batch of the same partition."""
-        return any(it.key.startswith(self._chain.prefix) and it not in self.stored for it in links)
-
-    def take_back_repeats(self) -> None:
-        """Takes out of its own batches the alerts that an earlier version had already.
-
-        Keys keep two runs apart only within one chain. A run that was paused during a restore can
-        add to a chain that was lost, while its successor stores the same alerts. The later yields.
-        """
-        sky, catalog = self._sky, self._settings.catalog
-        for link, alerts in self.stored.items():
-            if (
-                link.is_in(sky, catalog)
-                and (repeats := are_stored(sky, catalog, alerts, link.version - 1)).any()
-            ):
-                self._ingest(alerts.where(~repeats), f"{link.key}/mended", replaces=link.key)
+                if self._chain.last != stood_at:
+                    stood_at, deadline = self._chain.last, time.monotonic() + TIMEOUT_SECONDS
+                elif pending and pending[-1] is part and time.monotonic() > deadline:
+                    raise Unavailable("the catalog changes before any look at it can be used")
+        self._report_before(math.inf)
 
     def _store_until_refused(self, alerts: Alerts, is_sound: Callable[[], bool]) -> list[Alerts]:
-        """Gives what is left to store, in order. A refused batch is halved to find the blame.
-
-        What is left is sifted again, because a later copy of an alert that was refused may be good.
-        """
-        fresh, reach = self._sieve.unstored(alerts), reach_arcsec(self._settings)
-        if not fresh.table.num_rows:
-            return []
-        for batch in [fresh] if reach is None else without_rivals(fresh, reach):
-            if (refusal := self._refusal_of(batch)) is None:
-                continue
-            offsets, suspects = alerts.table[OFFSET].to_numpy(), np.unique(batch.table[OFFSET])
-            is_left = offsets >= suspects[0]
-            if is_sound() and len(suspects) > 1:
-                is_late = offsets >= suspects[len(suspects) // 2]
-                return [alerts.where(is_left & ~is_late), alerts.where(is_late)]
-            is_bad = offsets == suspects[0] if is_sound() else is_left
-            for offset in offsets[is_bad].tolist():
-                self._refuse(offset, f"the store refuses it: {refusal}")
-            return [alerts.where(is_left & ~is_bad)]
+        """Gives what is left to store, in order, all of which is then looked for again."""
+        if (look := look_for(self._sky, self._settings.catalog, alerts)) is None:
+            return [alerts]
+        for batch in batches_of(self._new_among(alerts, look), self._settings):
+            self._report_before(batch.table[OFFSET][-1].as_py())
+            try:
+                if not self._add(batch, look):
+                    return [alerts]
+            except (InvalidInput, Conflict) as refusal:
+                return self._blame(alerts, batch, str(refusal), is_sound())
         return []
 
-    def _refusal_of(self, batch: Alerts) -> str | None:
-        """Adds the `batch` to the chain, or else says why the store will not have it."""
-        self._settle(batch.table[OFFSET][-1].as_py())
-        key = self._chain.next_key()
-        try:
-            self._chain.last = self._ingest(batch, key)
-        except (InvalidInput, Conflict) as refusal:
-            if isinstance(refusal, Conflict) and self._sky.receipt(self._settings.catalog, key):
-                raise PlaceLost(f"another run has stored {key}") from None
-            return str(refusal)
-        self.stored[self._chain.last] = batch
-        return None
+    def _new_among(self, alerts: Alerts, look: Look) -> Alerts:
+        """The first copy of each that the catalog is not known to have had."""
+        first_rows = {it: row for row, it in reversed(list(enumerate(identities_of(alerts))))}
+        is_new = np.zeros(alerts.table.num_rows, bool)
+        is_new[[row for it, row in first_rows.items() if it not in self._taken_out]] = True
+        is_new &= ~look.is_stored
+        return alerts if is_new.all() else alerts.where(is_new)
+
+    def _add(self, batch: Alerts, look: Look) -> bool:
+        """Adds the `batch` to the chain, unless the catalog or the chain is not as it was seen."""
+        sky, catalog, key = self._sky, self._settings.catalog, self._chain.next_key()
+        outcome = ingest_if_new(sky, catalog, batch, look, key=key, **self._options(batch))
+        if isinstance(outcome, list):
+            self._taken_out.update(outcome)
+            self._chain.catch_up(sky, catalog)
+            return False
+        self._chain.last = Link.of(outcome)
+        self._trial.note_stored()
+        return True
+
+    def _blame(self, alerts: Alerts, batch: Alerts, refusal: str, is_sound: bool) -> list[Alerts]:
+        """What is left of the `alerts` once a `batch` of them has been refused. That is halved
+        until one message is to blame, unless even its columns are not sound.
+        """
+        offsets, suspects = alerts.table[OFFSET].to_numpy(), np.unique(batch.table[OFFSET])
+        is_left, first = offsets >= suspects[0], int(suspects[0])
+        if is_sound and len(suspects) > 1:
+            is_late = offsets >= suspects[len(suspects) // 2]
+            return [alerts.where(is_left & ~is_late), alerts.where(is_late)]
+        # A rival may just have stored the same alert, and founded an object with its `new_id`.
+        if first not in self._refused_once:
+            self._refused_once.add(first)
+            return [alerts.where(is_left)]
+        is_bad = offsets == first if is_sound else is_left
+        for offset in np.unique(offsets[is_bad]).tolist():
+            self._trial.note_refused(refusal)
+            self._reading.refuse(offset, BadMessage(f"the store refuses it: {refusal}"))
+        return [alerts.where(is_left & ~is_bad)]
+
+    def _report_before(self, offset: float) -> None:
+        self._bad.report(*self._chain.address, self._reading.take_bad_before(offset))
 
     def _are_columns_sound(self, alerts: Alerts) -> bool:
         """Tries a batch with no rows. If even the columns of earlier alerts are refused, or there
@@ -100,9 +112,7 @@ class Storer:
         try:
             self._try(alerts.part(0, 0))
         except InvalidInput:
-            own = next(
-                (it for it in self._sky.catalogs() if it.name == self._settings.catalog), None
-            )
+            own = summary_of(self._sky, self._settings.catalog)
             if not (own and own.id and own.ra and own.dec and OFFSET in own.schema.names):
                 raise
             given = {"object_id"} if self._settings.ingest["associate"] is not None else set()
@@ -114,9 +124,8 @@ class Storer:
         return True
 
     def _try(self, empty: Alerts) -> None:
-        self._ingest(empty, f"kafka-trial/{uuid.uuid4().hex}")
+        key = f"kafka-trial/{uuid.uuid4().hex}"
+        self._sky.ingest(self._settings.catalog, empty.table, key=key, **self._options(empty))
 
-    def _ingest(self, alerts: Alerts, key: str, replaces: str | None = None) -> Link:
-        options = self._settings.ingest.copy()
-        options.update(id=alerts.id, ra=alerts.ra, dec=alerts.dec, replaces=replaces)
-        return Link.of(self._sky.ingest(self._settings.catalog, alerts.table, key=key, **options))
+    def _options(self, alerts: Alerts) -> dict[str, Any]:
+        return self._settings.ingest | {"id": alerts.id, "ra": alerts.ra, "dec": alerts.dec}
