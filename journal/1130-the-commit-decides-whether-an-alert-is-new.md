@@ -42,4 +42,4 @@ Only the last was built.
 Each alert adds about 13 bytes to its entry, and 8 to its record for good. A catalog that has never lost a row reads no record. Otherwise the gateway reads the records of the batches that have lost rows and whose ids overlap those of the new batch.
 Surveys' ids rise with time, so that is usually none. With ids of text, or random ones, it is all of them for each batch, and under a retention that grows without a bound. An index of the hashes would mend that.
 
-A consumer's batch no longer goes straight to the nodes, because the gateway must see its rows. Only a batch without objects, of thousands of alerts, used to.
+A consumer's batch no longer goes straight to the nodes, because the gateway must see its rows. Only a batch without objects, of a thousand alerts or more, used to.

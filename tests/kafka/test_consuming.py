@@ -229,7 +229,7 @@ def test_what_kafka_deleted_unread_is_reported_and_what_was_retracted_stays_out(
     assert "deleted offsets 8 to 10" in site.bad_messages()[8][0]
 
 
-def test_a_last_batch_that_is_gone_for_good_brings_no_earlier_alert_back(site):
+def test_a_last_batch_that_is_gone_for_good_brings_no_alert_back(site):
     site.broker.create("in")
     with site.running("consume") as process:
         for start in 0, 5:
@@ -237,6 +237,7 @@ def test_a_last_batch_that_is_gone_for_good_brings_no_earlier_alert_back(site):
             site.check_stores(process, range(start + 5))
         site.wait_for(process, site.has_read_all)
     last = site.sky.batches("alerts")[-1]
+    retracted = site.sky.search("alerts", batch=last.key).to_arrow()["candid"].to_pylist()
     site.sky.retract("alerts", last.key)
     site.sky.expire(before=site.sky.withdraw("alerts", [1]))
     # Only the committed offset knows where the last batch ended.
@@ -244,7 +245,7 @@ def test_a_last_batch_that_is_gone_for_good_brings_no_earlier_alert_back(site):
         site.wait_for(process, lambda: "in/0 from 10" in process.log())
     site.broker.send("in", alerts([10]))
     with site.running("consume", **own_group("new")) as process:
-        site.check_stores(process, set(range(11)) - {1})
+        site.check_stores(process, set(range(11)) - {1, *retracted})
 
 
 def test_an_alert_is_paired_with_the_earlier_ones_of_its_own_catalog(site):
