@@ -45,3 +45,6 @@ The store cannot be asked whether it would take a row without storing it, and a 
 ## What we guessed wrong
 
 We first reported bad messages inside the block that catches the store's refusals. With no topic for them, the error that should have stopped the consumer was taken for a refusal, and the message was dropped. An existing test caught that.
+
+We also thought that `enable.gapless.guarantee` was only a setting. It makes a refused message a fatal error, and confluent-kafka's `flush` can then raise a `SystemError` or a bare `KafkaError`, or wait for a message that is never sent.
+The reports of the messages that are purged can also come before that of the cause. So we wait with `poll`, and pass over those reports.

@@ -15,7 +15,7 @@ PATIENCE_SECONDS = 120
 
 # Kafka's numbers for some kinds of request, and for some errors.
 PRODUCE, FETCH, LIST_OFFSETS, METADATA, OFFSET_FETCH, END_TRANSACTION = 0, 1, 2, 3, 9, 26
-UNKNOWN_SERVER_ERROR, UNKNOWN_TOPIC, NOT_LEADER, NOT_ENOUGH_REPLICAS = -1, 3, 6, 19
+UNKNOWN_SERVER_ERROR, UNKNOWN_TOPIC, NOT_LEADER, TOO_LARGE, NOT_ENOUGH_REPLICAS = -1, 3, 6, 10, 19
 
 # The Python client starts a mock too, but cannot make, trim or delete its topics.
 _library = ctypes.CDLL(cimpl.__file__)

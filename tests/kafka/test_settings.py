@@ -46,8 +46,9 @@ def test_a_wrong_setting_is_named(tmp_path, line, named):
         clients.new_consumer(settings.of_consumer(str(path)).kafka)
 
 
-def test_a_pattern_that_kafka_would_read_otherwise_is_refused(tmp_path):
-    (path := tmp_path / "alerts.toml").write_text(SOUND.replace('"in"', r"'^night_\d+'"))
+@pytest.mark.parametrize("digits", [r"\d+", r"[\w-]+"])
+def test_a_pattern_that_kafka_would_read_otherwise_is_refused(tmp_path, digits):
+    (path := tmp_path / "alerts.toml").write_text(SOUND.replace('"in"', f"'^night_{digits}'"))
     with pytest.raises(skyweave.InvalidInput, match=r"write \[0-9\]"):
         settings.of_consumer(str(path))
 

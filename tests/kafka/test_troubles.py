@@ -6,9 +6,18 @@ import pytest
 from confluent_kafka import KafkaError
 
 import skyweave
+from skyweave.kafka.clients import Outlet
 from skyweave.kafka.troubles import translated
 from tests.kafka.conftest import ALERT, CANDIDATE, alert, alerts
-from tests.kafka.mocks import PATIENCE_SECONDS, Registry, as_file, as_registered, record
+from tests.kafka.mocks import (
+    PATIENCE_SECONDS,
+    PRODUCE,
+    TOO_LARGE,
+    Registry,
+    as_file,
+    as_registered,
+    record,
+)
 from tests.kafka.test_consuming import BAD, own_group
 from tests.kafka.test_repeats import rows
 
@@ -48,6 +57,19 @@ def test_settings_under_which_the_store_refuses_every_alert_skip_none(site, mist
     with site.running("consume", **mistake, **BAD) as process:
         assert process.wait(PATIENCE_SECONDS) == 2 and "takes no alert" in process.log()
     assert site.broker.committed("skyweave-consume-alerts", "in")[0].offset <= 0
+
+
+def test_the_first_failure_of_a_busy_producer_is_the_one_that_is_told(site):
+    """librdkafka reports it together with the others that follow from it, in any order."""
+    site.broker.create("out")
+    for _ in range(10):
+        site.broker.fail(PRODUCE, TOO_LARGE)
+        with (
+            closing(Outlet(site.broker.settings | {"log_level": 0})) as outlet,
+            pytest.raises(skyweave.InvalidInput, match="too large"),
+        ):
+            while True:
+                outlet.send("out", b"row", None)
 
 
 def test_settings_that_have_read_an_alert_in_an_earlier_run_blame_a_misfit(site):

@@ -16,6 +16,10 @@ _log = logging.getLogger(__package__)
 
 _Client = TypeVar("_Client")
 
+_POLL_SECONDS = 0.005
+_SEQUELS = ("_GAPLESS_GUARANTEE", "_PURGE_QUEUE", "_PURGE_INFLIGHT")
+"""These follow from a message's failure, but may be reported before it."""
+
 _LOG_AGAIN_SECONDS = 10.0
 _last_logged: dict[str, float] = {}
 
@@ -92,8 +96,9 @@ class Outlet:
 
     def __init__(self, given: Kafka) -> None:
         self._failure: KafkaError | None = None
+        self._has_stopped = False
         own = {name: it for name, it in given.items() if not name.startswith(_ONLY_FOR_CONSUMERS)}
-        hooks = {"error_cb": self._heed, "on_delivery": self._note}
+        hooks = {"error_cb": _heed, "on_delivery": self._note}
         self._producer = _made(Producer, _PRODUCER_DEFAULTS | own, _PRODUCER_MUSTS, hooks)
 
     def send(self, topic: str, value: bytes | None, key: bytes | None, **more: Any) -> None:
@@ -110,11 +115,14 @@ class Outlet:
 
     def flush(self) -> None:
         """Returns once the brokers have all that was sent."""
-        left = self._producer.flush(TIMEOUT_SECONDS)
+        # The producer's own `flush` garbles a fatal error, and waits for messages that it strands.
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while len(self._producer) and self._failure is None and time.monotonic() < deadline:
+            self._poll()
         if self._failure is not None:
             raise translated(self._failure)
-        if left:
-            raise Unavailable(f"Kafka did not take {left} messages in time")
+        if self._has_stopped or time.monotonic() >= deadline:
+            raise Unavailable("Kafka did not take all the messages")
 
     def partitions_of(self, topic: str) -> list[int]:
         """Asking as a producer makes the topic, if the brokers do that on demand."""
@@ -131,10 +139,14 @@ class Outlet:
         """Drops what is still waiting, which could otherwise overtake what is sent again."""
         self._producer.purge()
 
-    def _heed(self, error: KafkaError) -> None:
-        # The report on the message that has failed says why, and this only says that all must stop.
-        if error.name() != "_GAPLESS_GUARANTEE":
-            _heed(error)
+    def _poll(self) -> None:
+        try:
+            self._producer.poll(_POLL_SECONDS)
+        except KafkaException as stop:
+            self._note(stop.args[0])
 
-    def _note(self, error: KafkaError | None, _: Message) -> None:
-        self._failure = self._failure or error
+    def _note(self, error: KafkaError | None, _: Message | None = None) -> None:
+        if error is not None and error.name() in _SEQUELS:
+            self._has_stopped = True
+        else:
+            self._failure = self._failure or error

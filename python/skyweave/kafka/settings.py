@@ -220,9 +220,9 @@ def _check_pattern(pattern: str) -> None:
         re.compile(pattern)
     except re.error as cause:
         raise InvalidInput(f"'{pattern}' is not a pattern ({cause}); mend it") from None
-    if found := re.search(r"\\(?![wWsSbB])[A-Za-z]|\(\?", pattern):
+    if found := re.search(r"\\(?![wWsSbB])[A-Za-z]|\\[A-Za-z](?=[^\[]*\])|\(\?", pattern):
         raise InvalidInput(
-            f"Kafka's patterns have no '{found[0]}', so '{pattern}' would match nothing; "
+            f"Kafka cannot read the '{found[0]}' in the pattern '{pattern}'; "
             "write [0-9] for a digit, and plain brackets for a group"
         )
 
