@@ -30,7 +30,7 @@ pub struct Doubt {
     call: Arc<Mutex<Option<(u64, Moment)>>>,
     /// A receipt without its pairs, once a gateway has said that the batch is stored.
     acknowledged: Arc<Mutex<Option<Receipt>>>,
-    /// Set if the batch was never sent, and its key was found unused while it waited.
+    /// Set if the batch was never sent, and its key was found unused once it had given up waiting.
     pub(crate) is_key_unused: Arc<AtomicBool>,
 }
 

@@ -1,13 +1,11 @@
 //! What a client tries, how often, and what it may then say. None of this blocks a thread.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{maybe_done, pending, select};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{CallOutcome, Change, Version};
@@ -16,7 +14,7 @@ use skyweave_protocol::{
     is_turned_away,
 };
 use skyweave_store::fresh_id;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::Courier;
 use crate::crowd::{Circumstances, Crowd};
@@ -44,10 +42,6 @@ const MOST_ROWS_OF_A_SMALL_PART: u64 = 20_000;
 
 /// A batch waits for its turn for this part of its time. One that left later would end in doubt.
 const PART_FOR_A_TURN: f64 = 0.8;
-
-/// From half of that on, it asks whether its key is unused, as it must know if it is to be refused.
-/// A connection's backlog makes one such call in this part of the time.
-const PART_BETWEEN_EARLY_LOOKS: f64 = 0.25;
 
 /// When a new connection tries another gateway too. Its first batches may have a catalog to create,
 /// and nothing tells yet how long their matches take.
@@ -78,7 +72,6 @@ pub struct Session {
     heard: Mutex<Option<Moment>>,
     small_batches: Windows,
     visits: Windows,
-    early_looks: UnusedKeys,
     last_looks: UnusedKeys,
     /// How long its relayed batches, its handovers and its quick questions usually take.
     relays: Scouting,
@@ -101,7 +94,7 @@ impl Session {
     }
 
     pub(crate) fn new(gateways: Gateways) -> Self {
-        let (keys_in_doubt, heard, early_looks, last_looks) = Default::default();
+        let (keys_in_doubt, heard, last_looks) = Default::default();
         let is_remote = matches!(gateways, Gateways::Remote(..));
         let [small_batches, visits] = match is_remote {
             true => [Windows::narrow(), Windows::for_visits()],
@@ -116,7 +109,6 @@ impl Session {
             heard,
             small_batches,
             visits,
-            early_looks,
             last_looks,
             relays,
             handovers,
@@ -366,19 +358,15 @@ impl Session {
         time: Duration,
     ) -> Result<Turn<'a>> {
         let at_most = time.mul_f64(PART_FOR_A_TURN);
-        let mut look = pin!(maybe_done(async {
-            sleep(at_most / 2).await;
-            let gap = time.min(LONG_PERSISTENCE).mul_f64(PART_BETWEEN_EARLY_LOOKS);
-            Box::pin(self.look_for_key(ingest, &self.early_looks, gap)).await
-        }));
-        let looking = look.as_mut().then(|()| pending::<()>());
-        if timeout(at_most, select(pin!(turn.wait()), looking).map(drop)).await.is_ok() {
+        if timeout(at_most, turn.wait()).await.is_ok() {
             return Ok(turn);
         }
         let refusal = turn.refusal();
         drop(turn);
-        let _ = timeout(time - at_most, look.as_mut()).await;
-        doubt.is_key_unused.store(look.take_output() == Some(true), Relaxed);
+        // A busy gateway may need longer than the last look has. To ask any sooner would not do, for
+        // another sender may store the key for as long as this batch waits.
+        let is_unused = timeout(time - at_most, Box::pin(self.look_for_key(ingest))).await;
+        doubt.is_key_unused.store(is_unused == Ok(true), Relaxed);
         Err(refusal)
     }
 
@@ -501,17 +489,17 @@ impl Session {
         if ingest.part.is_some() || self.keys_in_doubt.lock().contains_key(&name_of(ingest)) {
             return false;
         }
-        let look = self.look_for_key(ingest, &self.last_looks, TIME_BETWEEN_LAST_LOOKS);
+        let look = self.look_for_key(ingest);
         doubt.is_key_unused.load(Relaxed) || timeout(LAST_LOOK, look).await == Ok(true)
     }
 
-    /// Whether a gateway says that the key is unused, in one of `looks` that are `gap` apart.
-    async fn look_for_key(&self, ingest: &Ingest, looks: &UnusedKeys, gap: Duration) -> bool {
+    /// Whether a gateway says that the key is unused.
+    async fn look_for_key(&self, ingest: &Ingest) -> bool {
         let Ingest { catalog, key, .. } = ingest;
         let ask = |keys: Vec<String>| {
             self.ask(move |gateway| gateway.far.clone().are_unused(catalog.clone(), keys.clone()))
         };
-        looks.include((catalog, key), gap, ask).await
+        self.last_looks.include((catalog, key), TIME_BETWEEN_LAST_LOOKS, ask).await
     }
 }
 
@@ -620,6 +608,28 @@ mod tests {
         session.hear_of(Version(20).into());
         assert_eq!(attempts_to_send(&session, "d").await, 2);
         assert_eq!(session.heard.lock().map(|of| of.version), Some(Version(4)));
+    }
+
+    #[tokio::test]
+    async fn a_key_that_is_stored_while_its_batch_waits_is_not_said_to_be_unused() {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_embedded::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let (gateway, _lock) = opened.unwrap();
+        let [session, other] = [(); 2]
+            .map(|()| Session::with(vec![Peer::<dyn Service>::new("only", gateway.clone())]));
+        let (ingest, doubt) = (Ingest::new("stars", "a"), Doubt::default());
+        let ahead = Vec::from_iter((0..1000).map(|_| session.small_batches.queue("stars", None)));
+        let (turn, time) = (session.small_batches.queue("stars", None), Duration::from_secs(1));
+        let mut waiting = Box::pin(session.wait_for_turn(turn, &ingest, &doubt, time));
+
+        tokio::time::pause();
+        assert!(timeout(time.mul_f64(0.9 * PART_FOR_A_TURN), &mut waiting).await.is_err());
+        tokio::time::resume();
+        attempts_to_send(&other, "a").await;
+        let refusal = waiting.await.err().unwrap();
+        drop(ahead);
+        let told = session.conclude(ingest.clone(), true, doubt.clone(), Err(refusal)).await;
+        assert!(matches!(told, Err(Error::OutcomeUnknown(_))), "{told:?}");
     }
 
     fn ingest_of(part: Option<Part>) -> Ingest {
