@@ -508,3 +508,16 @@ def test_a_first_load_in_parts_keeps_the_grants_of_the_seeded_objects(users, nam
         camera.sky.ingest(name, history, key="history", id="id", part=(part, 2))
     star = {"id": [2], "ra": [1.0], "dec": [2.0]}
     assert camera.sky.ingest(name, star, associate=1).objects["object_id"].to_pylist() == [7]
+
+
+def test_a_sender_with_a_grant_on_seeded_objects_may_send_their_first_visit(cluster):
+    owner, camera, stranger = (
+        User(cluster, name, "read,ingest").sky for name in ("seeder", "camera", "stranger")
+    )
+    owner.ingest("seeder~sources@objects", NEARBY)
+    owner.share("seeder~sources", "camera", write=True)
+    with pytest.raises(NotFound):
+        stranger.ingest("seeder~sources", NEARBY, associate=skyweave.Associate(1))
+    receipt = camera.ingest("seeder~sources", NEARBY, associate=skyweave.Associate(1))
+    assert receipt.objects["object_id"].to_pylist() == [1]
+    assert owner.search("seeder~sources").count() == 1

@@ -106,7 +106,9 @@ impl Catalogs {
         if !who.covers(name) {
             return Err(Error::Denied(format!("{}; use another for '{name}'", who.limit())));
         }
-        if who.needs_grant(name) {
+        // Until a catalog's first batch, its seeded objects have its grants.
+        let is_seeded = || self.find(Some(who), &crate::companion_name(name), self.version).is_ok();
+        if who.needs_grant(name) && !is_seeded() {
             self.find(Some(who), name, self.version)?;
         }
         match wanted {
