@@ -251,7 +251,7 @@ pub(crate) fn with_fields(layout: &Arc<Layout>, fields: Vec<FieldRef>) -> Result
             ));
         }
     }
-    if fields.len() > MOST_COLUMNS {
+    if fields.len() > MOST_COLUMNS.max(old.len()) {
         return Err(invalid!("the catalog would have over {MOST_COLUMNS} columns; leave some out"));
     }
     let schema = Arc::new(Schema::new(fields));

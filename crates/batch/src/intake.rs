@@ -54,6 +54,16 @@ impl<'a> Purpose<'a> {
         let columns = Columns { layout, seen: &[] };
         Self::Join(Joining { columns, may_evolve, is_guessed: false })
     }
+
+    /// The columns that its catalog has already.
+    fn layout(self) -> Option<&'a Layout> {
+        match self {
+            Self::Create(_) | Self::Upload(_) => None,
+            Self::Join(Joining { columns: Columns { layout, .. }, .. })
+            | Self::Preview(layout)
+            | Self::Repeat(layout) => Some(layout),
+        }
+    }
 }
 
 /// Consecutive rows of a table.
@@ -110,12 +120,7 @@ fn with_epoch_of_file(
     purpose: Purpose<'_>,
 ) -> Option<DeclaredMotion> {
     given.fields().iter().find(|field| field.metadata().contains_key(crate::EPOCH_OF_FILE))?;
-    let known = match purpose {
-        Purpose::Create(_) | Purpose::Upload(_) => None,
-        Purpose::Join(Joining { columns: Columns { layout, .. }, .. })
-        | Purpose::Preview(layout)
-        | Purpose::Repeat(layout) => Some(&**layout),
-    };
+    let known = purpose.layout();
     let ra = match known {
         Some(layout) => given.index_of(layout.role_names()?[1]).ok()?,
         None => *names.positions(given).first()?,
@@ -126,7 +131,8 @@ fn with_epoch_of_file(
 impl Intake {
     /// Checks a table's columns.
     pub fn new(given: &Schema, names: &ColumnNames, purpose: Purpose<'_>) -> Result<Self> {
-        if given.fields().len() > MOST_COLUMNS {
+        // The store may have given a catalog columns of its own, such as that of the objects.
+        if given.fields().len() > purpose.layout().map_or(0, Layout::key).max(MOST_COLUMNS) {
             return Err(invalid!("the table has over {MOST_COLUMNS} columns; leave some out"));
         }
         let (sent, stated) = (given.clone(), with_stated_units(given, names, purpose));
