@@ -48,7 +48,7 @@ pub(crate) struct Filter {
     pub(crate) inputs: Vec<Output>,
     /// As the caller wrote it, unless it is part of a statement.
     sql: Option<String>,
-    schema: SchemaRef,
+    pub(crate) schema: SchemaRef,
     pub(crate) test: Arc<dyn PhysicalExpr>,
     /// The ids, in order, that its one input must be among, if that is all it asks.
     pub(crate) among: Option<ArrayRef>,

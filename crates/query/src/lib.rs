@@ -37,6 +37,7 @@ mod moments;
 mod motion;
 mod numbered;
 mod numbers;
+mod old_receipts;
 mod outer;
 mod pace;
 mod parts;
