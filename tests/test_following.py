@@ -11,7 +11,7 @@ import pytest
 
 import skyweave
 from skyweave import Batch, Change
-from tests.local_cluster import BINARY
+from tests.local_cluster import BINARY, eventually
 from tests.skies import crowds
 
 PATIENCE_SECONDS = 120
@@ -263,3 +263,60 @@ def test_a_change_is_never_given_the_receipt_of_a_later_catalog(sky, name):
     for _ in range(2):
         with pytest.raises(skyweave.NotFound, match="dropped"):
             next(both)
+
+
+def test_an_expired_batch_is_followed_as_it_was_stored_or_not_at_all(own):
+    def first_table(name):
+        return next(own.follow(name, rows=True, timeout=PATIENCE_SECONDS)).table
+
+    for name in "other", "withdrawn", "merged":
+        own.ingest(name, VISITS[0], key="first", associate=0.001)
+        own.ingest(name, VISITS[1], key="second", associate=0.001)
+    own.withdraw("other", [1000])
+    own.withdraw("withdrawn", [0])
+    own.expire(before=(last := own.merge_objects("merged", {2: 1})))
+    assert len(first_table("other")) == len(VISITS[0])
+    for name in "withdrawn", "merged":
+        with pytest.raises(skyweave.NotFound, match=f"ask for version {last}"):
+            first_table(name)
+    assert own.search("withdrawn", batch="first", at=last).count() == len(VISITS[0]) - 1
+
+
+def test_a_saved_result_is_followed_with_its_rows_under_any_of_its_names(sky, name):
+    sky.ingest(name, VISITS[0])
+    sky.search(name).save(f"{name}_draft")
+    for called in f"{name}_draft", f"{name}_final":
+        change = next(sky.follow(called, rows=True, timeout=PATIENCE_SECONDS))
+        assert change.table.sort_by("id") == rows(sky.search(name))
+        sky.rename(called, f"{name}_final" if called.endswith("draft") else f"{name}_last")
+
+
+def test_a_retraction_counts_only_the_rows_that_it_takes(own):
+    for key, visit in zip("abc", VISITS, strict=False):
+        own.ingest("night", visit, key=key)
+    own.withdraw("night", [0, 1000, 1001, 2000, 2001, 2002])
+    own.retract("night", "a")
+    own.ingest("night", VISITS[3], key="d", replaces=["b"])
+    own.retain("night", days=1e-9)
+    eventually(lambda: all(batch.retracted for batch in own.batches("night")))
+    count = 0
+    for change in take(follow(own, "night"), 10):
+        count += -change.rows if change.retracted else change.rows - len(change.withdrawn)
+        if change.ends_version:
+            assert count == own.search("night", at=change.version).count()
+    assert count == 0
+
+
+def test_the_version_at_which_a_batch_came_of_age_stays_once_it_has_expired(own):
+    for number in range(3):
+        own.ingest("night", VISITS[number], key=str(number))
+        own.retain("night", days=1e-9)
+        eventually(lambda: own.batches("night")[-1].retracted)
+
+    def told():
+        listed = [[each.retracted_at for each in own.batches("night", since)] for since in (0, 3)]
+        return listed, own.receipt("night", "0").retracted_at, take(follow(own, "night"), 6)
+
+    before = told()
+    own.expire(before=own.ingest("other", VISITS[0]).version)
+    assert told() == before

@@ -124,7 +124,8 @@ class Change:
     Attributes:
         key: The batch's key.
         version: The first version that has the batch or, for a retraction, that no longer has it.
-        rows: How many rows the batch has. A withdrawal is a batch of no rows.
+        rows: How many rows the batch brought. A withdrawal is a batch of no rows. For a
+            retraction, it is how many of them had not been withdrawn already.
         retracted: Whether this is a retraction. A batch's arrival never says so, even if the
             batch has been retracted since, for that is a change of its own.
         ends_version: Whether this is the last change of its version. Once you have dealt with such

@@ -563,7 +563,8 @@ class Sky:
                 only the partitions that touch `region` are read.
             batch: The key of one batch, whose rows alone are searched. They are read at the
                 batch's own version, so a retracted batch still has them. Once that version has
-                expired, they are read at the last one that has the batch.
+                expired, they are read at the last one that has the batch. If rows of it have been
+                withdrawn or objects merged by then, that is `NotFound` unless you give `at`.
             at: A version or a time; by default the latest. If it lacks `batch`, that is `NotFound`.
 
         >>> sky.search("optical", skyweave.Cone(10, 20, 0.5)).to_arrow().to_pylist()

@@ -62,3 +62,18 @@ def test_the_objects_of_an_expired_receipt_are_refused_once_they_may_have_change
             change(name, [2] if name == "withdrawn" else {2: 1})
             with pytest.raises(skyweave.NotFound, match="has expired"):
                 _ = sky.receipt(name, "visit").objects
+
+
+@pytest.mark.parametrize("name", ["stars", "stars@objects"])
+def test_a_later_withdrawal_does_not_keep_an_expired_one_on_the_disk(tmp_path, name):
+    random = np.random.default_rng(1)
+    notes = [random.bytes(8192), *(random.bytes(24) for _ in range(20_000))]
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest(name, rows_with_notes(notes, 1))
+        version = sky.withdraw(name, [0])
+        sky.withdraw(name, [1])
+        sky.expire(version)
+    assert is_in_a_pack(notes[0][:24], tmp_path)
+    with skyweave.open(tmp_path) as sky:
+        assert not is_in_a_pack(notes[0][:24], tmp_path)
+        assert sky.search(name, at=version).count() == 20_000

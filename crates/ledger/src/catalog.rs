@@ -17,7 +17,7 @@ use crate::{
     Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
     Version, Versions,
 };
-use crate::{Catalogs, Hidden, Tombstones};
+use crate::{Catalogs, Hidden, Level, Tombstones};
 use crate::{
     FileKind, Filed, KeyFile, Ownership, PackedMap, Record, Retention, SegmentKey, Stretches, Time,
 };
@@ -319,14 +319,14 @@ impl Catalog {
     }
 
     /// Gives up the segments that only versions before `horizon` need.
-    pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
+    pub(crate) fn expire(&mut self, horizon: Version, level: Level) -> Vec<Segment> {
         if self.retracted.is_empty()
             && self.retention.lapsed().batches == 0
             && !self.has_tombstones()
         {
             return Vec::new();
         }
-        self.retention.expire(horizon);
+        self.retention.expire(horizon, level);
         let gone = self.stretches_retracted_by(horizon);
         let is_dead = |segment @ Segment { versions, log, .. }: &&Segment| {
             if segment.is_gone_at(horizon) {

@@ -10,7 +10,7 @@ use skyweave_store::ClusterId;
 
 use crate::name_hints::Sought;
 use crate::{
-    Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, Named, Origin, OwnerId,
+    Batch, Catalog, Contents, Endings, Fingerprint, Layout, Leaps, Level, Named, Origin, OwnerId,
     Ownership, Part, Principal, Segment, SegmentIndex, SegmentKey, Shape, Shapes, Timeline,
     TokenId, Version, companion_name, governing_name,
 };
@@ -138,13 +138,17 @@ impl Catalogs {
         self.by_creation.values()
     }
 
-    /// The last version, up to `version`, that retracted a batch, dropped a catalog or was the latest
-    /// to withdraw rows from one, or else 0.
+    /// The last version, up to `version`, that retracted a batch, dropped a catalog or may have
+    /// withdrawn rows from one, or else 0.
     pub fn last_removal_by(&self, version: Version) -> Version {
         let retractions = self.kept().flat_map(|catalog| catalog.retracted.iter());
         let drops = self.last_dropped.iter().map(|(_, at)| at);
         let lapses = self.kept().map(|catalog| catalog.retention.lapsed_by(version).at);
-        let withdrawals = self.kept().map(|catalog| catalog.hiding.last_withdrawal);
+        // Only a catalog's last withdrawal is remembered. Any version since its first tombstone may be another.
+        let withdrawals = self.kept().filter_map(|catalog| {
+            let has_begun = self.tombstones_of(catalog)?.created <= version;
+            has_begun.then(|| catalog.hiding.last_withdrawal.min(version))
+        });
         let removals = retractions.map(|(_, at)| at).chain(lapses).chain(drops).chain(withdrawals);
         let removals = removals.chain([self.last_dropped.forgotten_through()]);
         removals.filter(|&at| at <= version).max().unwrap_or_default()
@@ -519,14 +523,14 @@ impl Catalogs {
     }
 
     /// Forgets the versions before `horizon`, and gives the segments that only they needed.
-    pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
+    pub(crate) fn expire(&mut self, horizon: Version, level: Level) -> Vec<Segment> {
         self.timeline.expire(horizon);
         let (mut freed, mut thinned) = (Vec::new(), Vec::new());
         for (created, mut catalog) in std::mem::take(&mut self.by_creation) {
             if catalog.dropped.is_some_and(|dropped| dropped <= horizon) {
                 freed.extend(catalog.stored().cloned());
             } else {
-                let dead = catalog.expire(horizon);
+                let dead = catalog.expire(horizon, level);
                 if catalog.has_tombstones() {
                     thinned.push((created, catalog.cells_around(&dead)));
                 }

@@ -32,7 +32,7 @@ pub struct Event {
     pub version: Version,
     /// The batch's key.
     pub key: String,
-    /// How many rows the batch has.
+    /// How many rows the batch brought or, for a retraction, how many of those were left to take.
     pub rows: u64,
     /// Whether this is its retraction.
     pub is_retraction: bool,
@@ -99,15 +99,6 @@ pub(crate) struct History {
 }
 
 impl Record {
-    /// Its arrival or, if `version` is not its own, its retraction.
-    pub fn event_at(&self, version: Version) -> Event {
-        let (key, rows) = (self.key.to_string(), self.batch.fingerprint.rows);
-        let is_retraction = version != self.batch.version;
-        let withdrawn =
-            self.batch.hidden.ids.clone().filter(|_| !is_retraction).unwrap_or_default();
-        Event { version, key, rows, is_retraction, time: self.batch.time, withdrawn }
-    }
-
     /// About how much memory it takes until it is filed. It may share its matches with the `previous`.
     pub fn bytes_after(&self, previous: Option<&Self>) -> usize {
         let Batch { parts, shapes, matches, hidden, .. } = &*self.batch;
@@ -187,6 +178,19 @@ impl History {
 }
 
 impl Catalog {
+    /// The arrival of one of its batches or, if `version` is not that batch's own, its retraction.
+    pub fn event_at(&self, Record { key, batch, .. }: &Record, version: Version) -> Event {
+        let (key, time, is_retraction) = (key.to_string(), batch.time, version != batch.version);
+        let (mut rows, mut withdrawn) = (batch.fingerprint.rows, IdList::default());
+        if is_retraction {
+            let left = rows.saturating_sub(self.rows_withdrawn_from(batch.version).unwrap_or(0));
+            rows = self.withdrawn.get(&batch.version).map_or(left, |by_name| by_name.rows);
+        } else if let Some(ids) = &batch.hidden.ids {
+            withdrawn = ids.clone();
+        }
+        Event { version, key, rows, is_retraction, time, withdrawn }
+    }
+
     /// The records that the ledger still holds, oldest first.
     pub fn unfiled_records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.history.arrivals.values()

@@ -4,6 +4,7 @@
 //! in [`State::apply`], for every kind of log. A [`Ledger`] joins the two.
 //! What earlier releases stored is read by the crate `upgrade`, and never here.
 
+mod alterations;
 mod calendar;
 mod calls;
 mod catalog;
@@ -87,6 +88,7 @@ mod withdrawals;
 mod witness;
 mod write_error;
 
+pub use alterations::Alteration;
 pub use calendar::{Beat, Calendar};
 pub use calls::CallOutcome;
 pub use catalog::{Batch, Catalog, Snapshot};

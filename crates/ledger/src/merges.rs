@@ -61,11 +61,6 @@ impl Catalog {
         Some(Merges { owner: self.id(), column: column??, through, all })
     }
 
-    /// Whether any of its objects were merged after `version`.
-    pub fn has_merged_after(&self, version: Version) -> bool {
-        self.objects.last_merged > version
-    }
-
     /// Succeeds if it can remember so many more.
     pub(crate) fn check_room_for_merges(&self, count: usize) -> Result<()> {
         if self.objects.merges.len() + count <= MOST_MERGES {

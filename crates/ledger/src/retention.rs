@@ -10,7 +10,7 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
-use crate::{Catalog, Catalogs, OwnerId, Record, Version};
+use crate::{Catalog, Catalogs, Level, OwnerId, PackedMap, Record, Version};
 
 /// For how long a catalog keeps its batches, and which of them that has retracted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub struct Retention {
     changed: Version,
     /// In order, each with all that the earlier ones have.
     lapses: Vector<Lapse>,
+    /// The `at` of each lapse that has been [joined](Self::expire) with a later one, by its `through`.
+    #[serde(default)]
+    joined: PackedMap<Version, Version>,
 }
 
 /// All the batches that a catalog's retention had retracted by some version.
@@ -102,9 +105,25 @@ impl Retention {
         self.lapses.get(self.count_while(|lapse| lapse.at <= version)).copied()
     }
 
-    /// The first lapse that has `batch`.
-    pub fn lapse_of(&self, batch: Version) -> Option<Lapse> {
-        self.lapses.get(self.count_while(|lapse| lapse.through < batch)).copied()
+    /// The version at which it retracted `batch`, if it has.
+    pub fn retraction_of(&self, batch: Version) -> Option<Version> {
+        let at = self.lapses.get(self.count_while(|lapse| lapse.through < batch))?.at;
+        Some(self.joined.range(batch..).next().map_or(at, |(_, joined)| joined.min(at)))
+    }
+
+    /// The last batch that it had retracted by `version`, even if that has expired, or else 0.
+    pub fn last_retracted_by(&self, version: Version) -> Version {
+        let mut last = self.lapsed_by(version).through;
+        // Batches lapse in order, so this halves the range in which the last of them may lie.
+        let mut end = self.joined.last().map_or(last, |(through, _)| through);
+        while last < end {
+            let middle = Version(last.0.midpoint(end.0) + 1);
+            match self.joined.range(middle..).next() {
+                Some((through, at)) if at <= version => last = through,
+                _ => end = Version(middle.0 - 1),
+            }
+        }
+        last
     }
 
     fn count_while(&self, is_early: impl Fn(&Lapse) -> bool) -> usize {
@@ -113,11 +132,12 @@ impl Retention {
     }
 
     /// Nobody can ask for the versions before `horizon`, so lapses up to there are joined while they fit in a page.
-    pub(crate) fn expire(self: &mut Arc<Self>, horizon: Version) {
+    /// From level 2 on, a few bytes still say when each of those was.
+    pub(crate) fn expire(self: &mut Arc<Self>, horizon: Version, level: Level) {
         if self.count_while(|lapse| lapse.at <= horizon) < 2 {
             return;
         }
-        let (mut kept, mut passed) = (Vector::new(), 0);
+        let (mut kept, mut joined, mut passed) = (Vector::new(), self.joined.clone(), 0);
         let mut lapses = self.lapses.iter().copied().peekable();
         while let Some(lapse) = lapses.next() {
             let takes_it_in = |next: &Lapse| {
@@ -126,31 +146,38 @@ impl Retention {
             if !lapses.peek().is_some_and(takes_it_in) {
                 passed = lapse.passed;
                 kept.push_back(lapse);
+            } else if level >= Level::SECOND {
+                joined.insert(lapse.through, lapse.at);
             }
         }
-        Arc::make_mut(self).lapses = kept;
+        let retention = Arc::make_mut(self);
+        (retention.lapses, retention.joined) = (kept, joined);
     }
 }
 
 impl Catalog {
     /// The first version without `batch`, if that has been retracted in any way.
     pub fn retraction_of(&self, batch: Version) -> Option<Version> {
-        self.retracted.get(&batch).or_else(|| Some(self.retention.lapse_of(batch)?.at))
+        self.retracted.get(&batch).or_else(|| self.retention.retraction_of(batch))
     }
 
     /// Whether it has been.
     pub fn is_retracted(&self, batch: Version) -> bool {
-        self.retraction_of(batch).is_some()
+        self.retracted.contains_key(&batch)
+            || self.retention.lapses.back().is_some_and(|last| batch <= last.through)
     }
 
     /// Whether any batch was retracted after the version `then`, and by `now`.
-    pub fn has_retracted_between(&self, then: Version, now: Version) -> bool {
+    pub(crate) fn has_retracted_between(&self, then: Version, now: Version) -> bool {
         self.retracted_after(then).next().is_some_and(|(at, _)| at <= now)
             || self.retention.first_after(then).is_some_and(|lapse| lapse.at <= now)
     }
 
-    fn lapse(&mut self, aged: &Aged, at: Version) {
+    fn lapse(&mut self, aged: &Aged, at: Version, level: Level) {
         let last = self.retention.lapsed();
+        if level >= Level::SECOND {
+            self.hiding.note_lapsed(last.through, aged.through);
+        }
         let [by_them, of_them] = self.hiding.forget_through(aged.through);
         let mut rows = (aged.rows + by_them).saturating_sub(last.passed_rows + of_them);
         // The batches that were retracted by name are counted already.
@@ -201,7 +228,7 @@ impl Catalogs {
         Ok(version)
     }
 
-    pub(crate) fn retract_aged(&mut self, aged: &Aged) -> Result<()> {
+    pub(crate) fn retract_aged(&mut self, aged: &Aged, level: Level) -> Result<()> {
         let catalog = self.with_id(aged.owner).filter(|catalog| catalog.dropped.is_none());
         let Some(Catalog { retention, .. }) =
             catalog.filter(|of| of.retention.changed == aged.as_of)
@@ -212,7 +239,7 @@ impl Catalogs {
         };
         if aged.through > retention.lapsed().through {
             let at = self.next_version();
-            self.by_creation[&aged.owner].lapse(aged, at);
+            self.by_creation[&aged.owner].lapse(aged, at, level);
         }
         Ok(())
     }

@@ -210,7 +210,7 @@ impl State {
                 self.closed_calls.close(call, as_of, self.version(), self.calendar.now)?
             }
             Entry::Raise(level) => self.level = self.level.max(level),
-            Entry::Lapse(aged) => self.catalogs.retract_aged(&aged)?,
+            Entry::Lapse(aged) => self.catalogs.retract_aged(&aged, self.level)?,
             Entry::Tick => {}
             Entry::Nodes(news) => self.hear(news),
             Entry::Place(cells) => self.place(cells),
@@ -371,7 +371,7 @@ impl State {
     pub(crate) fn expire(&mut self, horizon: Version) {
         if horizon > self.calendar.horizon {
             self.calendar.horizon = horizon;
-            let freed = self.catalogs.expire(horizon);
+            let freed = self.catalogs.expire(horizon, self.level);
             self.retire(freed);
         }
     }

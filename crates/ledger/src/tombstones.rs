@@ -20,6 +20,7 @@ use skyweave_sky::{Cell, Radius};
 use crate::verdicts::Progress;
 use crate::{
     Catalog, Catalogs, Layout, OwnerId, PackedMap, Segment, SegmentIndex, State, Version, Versions,
+    is_companion,
 };
 
 /// No name that a user gives a catalog can end with this.
@@ -47,9 +48,21 @@ pub(crate) struct Hiding {
     pub(crate) rows_by_batch: PackedMap<Version, u64>,
     /// How many rows each withdrawal has taken.
     pub(crate) rows_by_withdrawal: PackedMap<Version, u64>,
+    /// What `rows_by_batch` had of the batches that a retention has taken. Followers are still told of those.
+    #[serde(default)]
+    rows_by_lapsed_batch: PackedMap<Version, u64>,
+    /// The last batch that a retention took before those were kept. Until it is set, none is kept.
+    #[serde(default)]
+    forgotten_through: Option<Version>,
 }
 
 impl Hiding {
+    /// Keeps the counts of the batches `after` one version and `through` another, which a retention takes.
+    pub(crate) fn note_lapsed(&mut self, after: Version, through: Version) {
+        self.forgotten_through.get_or_insert(after);
+        self.rows_by_lapsed_batch.insert_all(self.rows_by_batch.range(..=through));
+    }
+
     /// Forgets the batches up to the `last`. It gives how many rows those have hidden, and how many of theirs are.
     pub(crate) fn forget_through(&mut self, last: Version) -> [u64; 2] {
         [&mut self.rows_by_withdrawal, &mut self.rows_by_batch].map(|counts| {
@@ -74,24 +87,37 @@ impl Tombstones {
     /// Those of their segments that may hide rows of `segment`. If only its rows in one cell are
     /// read, that is the `part`.
     pub fn over(&self, segment: &Segment, part: Option<Cell>) -> Vec<&Segment> {
-        let Some(hiding) = segment.hiding_versions(self.through) else { return Vec::new() };
         let mut found = BTreeMap::new();
-        let mut note = |tombstones| {
-            let tombstones: &Segment = tombstones;
-            if tombstones.versions.shared_with(hiding).is_some() {
-                found.insert(tombstones.id, tombstones);
-            }
+        self.any_over(segment, part, |tombstones| {
+            found.insert(tombstones.id, tombstones);
+            false
+        });
+        found.into_values().collect()
+    }
+
+    /// Whether they may hide any row of `segment`, at home or in its margin.
+    pub fn may_hide_some_of(&self, segment: &Segment) -> bool {
+        self.any_over(segment, None, |_| true)
+    }
+
+    /// Whether any of the segments [over](Self::over) one `passes`. Some may be offered twice.
+    fn any_over<'a>(
+        &'a self,
+        segment: &Segment,
+        part: Option<Cell>,
+        mut passes: impl FnMut(&'a Segment) -> bool,
+    ) -> bool {
+        let Some(hiding) = segment.hiding_versions(self.through) else { return false };
+        let mut counts = |tombstones: &'a Segment| {
+            tombstones.versions.shared_with(hiding).is_some() && passes(tombstones)
         };
         if segment.log.is_none() && part.is_none() {
             // The tombstones of the rows in a margin are in a margin too, unless they are in the tail.
-            self.segments.cut_overlapping(segment.cell).for_each(&mut note);
-            self.segments.tail_near(segment.cell, self.margin.angle()).for_each(note);
-        } else {
-            for home in segment.homes().iter().filter_map(|&home| shared(home, part)) {
-                self.segments.overlapping(home).filter(|of| of.home_rows > 0).for_each(&mut note);
-            }
+            return self.segments.cut_overlapping(segment.cell).any(&mut counts)
+                || self.segments.tail_near(segment.cell, self.margin.angle()).any(counts);
         }
-        found.into_values().collect()
+        let mut homes = segment.homes().iter().filter_map(|&home| shared(home, part));
+        homes.any(|home| self.segments.overlapping(home).any(|of| of.home_rows > 0 && counts(of)))
     }
 
     /// Those that a rewrite of the segments of `cell` applies, which are the ones before any in the tail.
@@ -157,13 +183,22 @@ impl Catalog {
     }
 
     /// False only if it has hidden and retracted nothing `after` one version and `through` another.
-    pub fn has_lost_rows(&self, after: Version, through: Version) -> bool {
+    pub(crate) fn has_lost_rows(&self, after: Version, through: Version) -> bool {
         self.hiding.last > after || self.has_retracted_between(after, through)
     }
 
     /// Whether a withdrawal or an upsert has taken any of its rows after `version`.
     pub fn has_withdrawn_after(&self, version: Version) -> bool {
         self.hiding.last_withdrawal > version
+    }
+
+    /// How many rows of `batch` have been withdrawn, if that is known. It is not for a batch of
+    /// objects, nor for one that a retention took before the ledger had level 2.
+    pub(crate) fn rows_withdrawn_from(&self, batch: Version) -> Option<u64> {
+        let Hiding { rows_by_batch, rows_by_lapsed_batch, forgotten_through, .. } = &self.hiding;
+        let forgotten = forgotten_through.unwrap_or(self.retention.lapsed().through);
+        let rows = rows_by_batch.get(&batch).or_else(|| rows_by_lapsed_batch.get(&batch));
+        (batch > forgotten && !is_companion(&self.name)).then(|| rows.unwrap_or_default())
     }
 
     /// The cells whose tombstones some of its `segments` may need.

@@ -422,6 +422,34 @@ fn a_retention_that_runs_for_long_takes_no_more_room_in_the_ledger() {
 }
 
 #[test]
+fn each_batch_keeps_the_version_at_which_it_came_of_age_from_level_two_on() {
+    let (mut cluster, mut lapses) = (Cluster::new(), Vec::new());
+    cluster.commit("first");
+    let retain = Change::Retain("stars".into(), Some(std::time::Duration::from_secs(1)));
+    cluster.apply(Entry::change(retain, Version(1))).unwrap();
+    for number in 0..600 {
+        if number == 100 {
+            cluster.apply(Entry::Raise(skyweave_ledger::Level::SECOND)).unwrap();
+        }
+        cluster.commit(&number.to_string());
+        let catalog = cluster.0.catalogs.get("stars").unwrap();
+        let aged =
+            skyweave_ledger::Aged::new(catalog, catalog.unfiled_records().nth_back(1).unwrap());
+        let (batch, at) = (aged.through, cluster.apply(Entry::Lapse(aged)).unwrap());
+        cluster.apply(Entry::change(Change::Expire(at), at)).unwrap();
+        lapses.push((batch, at));
+    }
+    let catalog = cluster.0.catalogs.get("stars").unwrap();
+    for two in lapses[100..].windows(2) {
+        let [(earlier, _), (batch, at)] = *two else { unreachable!() };
+        assert_eq!(catalog.retraction_of(batch), Some(at));
+        let last_by = |version| catalog.retention.last_retracted_by(Version(version));
+        assert_eq!([last_by(at.0 - 1), last_by(at.0)], [earlier, batch]);
+    }
+    assert!(skyweave_encoding::to_bytes(&catalog.retention).unwrap().len() < 200 + 500 * 5);
+}
+
+#[test]
 fn a_late_retraction_or_drop_spares_the_batches_and_loads_that_came_after_it() {
     let mut cluster = Cluster::new();
     cluster.commit("a");

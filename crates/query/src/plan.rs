@@ -201,10 +201,13 @@ impl Plan {
             if retracted.first().is_some_and(|of| of.spanning(versions) == *of) {
                 return None;
             }
-            let hiding = snapshot.tombstones.as_ref().and_then(|all| hiding(all, segment, &keys));
+            let tombstones = snapshot.tombstones.as_ref();
+            let hiding = tombstones.and_then(|all| hiding(all, segment, &keys));
+            // Whoever holds the segment may choose among all its rows, and not only those with these keys.
             let is_whole = versions == segment.versions
                 && retracted.is_empty()
                 && hiding.is_none()
+                && !tombstones.is_some_and(|all| all.may_hide_some_of(segment))
                 && segment.log.as_ref().is_none_or(|log| log.numbering.void.is_empty());
             Some(Slice {
                 shown: (!is_whole).then(|| Box::new(Shown { versions, retracted, hiding })),

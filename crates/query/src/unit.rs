@@ -40,7 +40,8 @@ pub struct Slice {
     pub segment: SegmentId,
     /// The versions that committed its rows. With a row's place in its batch, that is its identity.
     pub versions: Versions,
-    /// Which of those the query sees, if it does not see them all.
+    /// Which rows the query sees. Unless this is set, it sees every row of the segment, even those
+    /// outside the slice.
     pub shown: Option<Box<Shown>>,
     /// If this is set, its rows outside this area cannot change the answer, and need not be fetched.
     pub near: Option<Arc<Area>>,

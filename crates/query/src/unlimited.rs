@@ -3,12 +3,14 @@
 //! Such a match has no radius, so each cell gets one of its own: a distance within which the ledger
 //! shows enough right rows for every point of the cell. The nearest rows can be no farther than those.
 
+use std::collections::HashMap;
+
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::Segment;
 use skyweave_sky::{Cell, Radius};
 
 use crate::plan::home_keys;
-use crate::{Binding, Find, Plan, Side};
+use crate::{Binding, Find, Plan, Shown, Side};
 
 /// A left row that is far from them all may need every right row, on one node.
 const MOST_RIGHT_ROWS: u64 = 50_000_000;
@@ -53,12 +55,8 @@ impl Plan {
     pub(crate) fn nearest_segments(&self, cell: Cell, k: u16) -> Vec<&Segment> {
         let index = &self.sources[Side::Right as usize].segments;
         let apart = |segment: &Segment| segment.cell.centre().separation(cell.centre());
-        // Nobody knows how many rows a filter leaves, or a snapshot that shows only some of them.
+        // Nobody knows how many rows a filter leaves.
         let is_unfiltered = self.task.filters(Side::Right).next().is_none();
-        let shows_all = |segment: &Segment| {
-            let slices = self.slices(Side::Right, [segment].into_iter(), home_keys);
-            segment.log.is_none() && slices.first().is_some_and(|slice| slice.shown.is_none())
-        };
         let everywhere = Radius::UNLIMITED.angle();
         let mut distance = if is_unfiltered { cell.radius() + cell.radius() } else { everywhere };
         loop {
@@ -68,17 +66,36 @@ impl Plan {
             let mut near = Vec::from_iter(near.filter(|segment| segment.home_rows > 0));
             near.sort_unstable_by_key(|segment| segment.id);
             near.dedup_by_key(|segment| segment.id);
-            let sure = near.iter().filter(|segment| {
+            let inside = near.iter().copied().filter(|segment| {
                 apart(segment) + segment.cell.radius() + cell.radius() <= distance
-                    && shows_all(segment)
             });
             // One of them may be the left row itself.
-            let are_enough = sure.map(|of| u64::from(of.home_rows)).sum::<u64>() > k.into();
+            let are_enough = self.surely_shown(inside) > k.into();
             if are_enough || distance >= everywhere {
                 near.sort_by_cached_key(|segment| apart(segment).arcsec().to_bits());
                 return near;
             }
             distance = distance + distance;
         }
+    }
+
+    /// How many of the home rows of some right `segments` the snapshot has at least.
+    fn surely_shown<'a>(&self, segments: impl Iterator<Item = &'a Segment>) -> u64 {
+        let (mut rows, mut tombstones) = (0, HashMap::new());
+        for segment in segments.filter(|segment| segment.log.is_none()) {
+            for slice in self.slices(Side::Right, [segment].into_iter(), home_keys) {
+                // Nobody knows how many rows each of its batches has.
+                let has_all_batches = |shown: &Shown| {
+                    shown.versions == segment.versions && shown.retracted.is_empty()
+                };
+                if slice.shown.as_deref().is_none_or(has_all_batches) {
+                    rows += u64::from(segment.home_rows);
+                    let over = slice.tombstones().iter();
+                    tombstones.extend(over.map(|of| (of.segment, u64::from(of.rows.end))));
+                }
+            }
+        }
+        // Each row that is hidden has a tombstone of its own.
+        rows.saturating_sub(tombstones.values().sum())
     }
 }

@@ -91,6 +91,11 @@ impl Batch {
         !self.is_retracted && !self.lost.contains(&id)
     }
 
+    /// How many of its rows have not been withdrawn, whether or not it is retracted.
+    pub(crate) fn rows_left(&self) -> usize {
+        self.rows().filter(|row| !self.lost.contains(&id(row))).count()
+    }
+
     pub(crate) fn shown_rows(&self) -> impl Iterator<Item = &Source> {
         self.rows().filter(|row| self.shows(id(row)))
     }
@@ -119,8 +124,6 @@ pub(crate) struct History {
     /// The objects of each batch that has any, by its version.
     pub(crate) object_ids: BTreeMap<Version, ObjectIds>,
     pub(crate) survey: Survey,
-    /// The versions in which a retention retracted batches.
-    pub(crate) lapses: BTreeSet<Version>,
     /// From version 1 on.
     versions: Vec<Catalogs>,
     times: Vec<Option<skyweave_ledger::Time>>,
@@ -234,7 +237,6 @@ impl History {
                 }
             }
             (Entry::Lapse(aged), _) => {
-                self.lapses.insert(step.after.version());
                 let name = &step
                     .after
                     .catalogs

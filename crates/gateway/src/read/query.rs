@@ -49,7 +49,7 @@ impl Reader {
         uploads: &[Heading],
         ticket: &Ticket,
     ) -> Result<Prepared> {
-        let (state, version) = self.pin_query(&query, ticket).await?;
+        let (state, version) = self.pin_query(&mut query, ticket).await?;
         let private_source = state.catalogs.first_private(query.catalogs(), version);
         let mut headings = uploads.to_vec();
         if run.may_cut_saved {
@@ -99,7 +99,7 @@ impl Reader {
         mut place: Place,
     ) -> Result<(Answer, Place)> {
         let mut stopwatch = Stopwatch::start();
-        let (state, version) = self.pin_query(&query, &ticket).await?;
+        let (state, version) = self.pin_query(&mut query, &ticket).await?;
         stopwatch.lap("pin");
         let mut headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
         if run.may_cut_saved {
@@ -249,7 +249,7 @@ impl Reader {
     }
 
     /// The same for a query. A match that names a batch is answered at that batch's version.
-    async fn pin_query(&self, query: &Query, ticket: &Ticket) -> Result<(State, Version)> {
+    async fn pin_query(&self, query: &mut Query, ticket: &Ticket) -> Result<(State, Version)> {
         let (state, version) = self.pin(query.at).await?;
         let state = state.seen_by(ticket.principal.as_ref());
         let Some(key) = &query.batch else { return Ok((state, version)) };
@@ -260,8 +260,12 @@ impl Reader {
         let catalog = state.catalogs.at(name, version)?;
         let own = batch_in(catalog, key)?.version;
         if query.join.is_none() {
-            let retraction = catalog.retraction_of(own);
-            let version = version_to_search(&state, key, (own, retraction), query.at)?;
+            // A saved result is one batch that never changes, and may have had another name then.
+            if catalog.layout.is_saved() && own <= version {
+                query.batch = None;
+                return Ok((state, version));
+            }
+            let version = version_to_search(&state, (catalog, key), own, query.at)?;
             return Ok((self.view.keys.recall_totals(state, version).await?, version));
         }
         if query.at.is_some_and(|at| at != own) {
@@ -421,7 +425,9 @@ pub(crate) fn snapshot(
     let catalog = catalog_in(&task.binding().query, name, state, version)?;
     Ok(match (&task.binding().query.batch, side) {
         (Some(key), Side::Left) => {
-            state.catalogs.rows_of_batch(catalog, batch_in(catalog, key)?, version)
+            let batch = batch_in(catalog, key)?;
+            task.check_repeats_receipt(batch, state)?;
+            state.catalogs.rows_of_batch(catalog, batch, version)
         }
         _ => state.catalogs.rows_having(catalog, task.ids(side), version),
     })
@@ -441,14 +447,14 @@ fn catalog_in<'a>(
 }
 
 /// The version at which to read the rows of a batch that came at `own`. Unless one is asked for, that
-/// is its own or, once that has expired, the last that has the batch.
+/// is its own or, once that has expired, the last that has the batch, if that has it as it was stored.
 fn version_to_search(
     state: &State,
-    key: &str,
-    (own, retraction): (Version, Option<Version>),
+    (catalog, key): (&Catalog, &str),
+    own: Version,
     at: Option<Version>,
 ) -> Result<Version> {
-    let oldest = state.calendar.horizon;
+    let (oldest, retraction) = (state.calendar.horizon, catalog.retraction_of(own));
     let last = retraction.map_or(state.version(), |retraction| Version(retraction.0 - 1));
     let version = at.unwrap_or(if own >= oldest { own } else { last });
     let problem = match retraction {
@@ -461,6 +467,10 @@ fn version_to_search(
             format!("was retracted at version {retraction}; ask for version {last}, or for none")
         }
         _ if version < own => format!("came at version {own}; ask for that version, or for none"),
+        _ if at.is_none() && !catalog.shows_as_stored(own, version) => format!(
+            "came at version {own}, which has expired, and rows have been withdrawn or objects merged since; \
+             ask for version {last} to see what it has now. A follower can read the catalog at that version, and follow since then"
+        ),
         _ => return Ok(version),
     };
     Err(Error::NotFound(format!("batch '{key}' {problem}")))

@@ -120,8 +120,7 @@ fn has_only_gained_rows(names: [&str; 2], [before, after]: [&State; 2], search: 
     }) && before.cluster == after.cluster
         && then < search.versions[0]
         && after.calendar.horizon <= then
-        && !right.1.has_merged_after(then)
-        && !right.1.has_lost_rows(then, now)
+        && right.1.has_only_gained(then, now)
 }
 
 /// `pairs` with the versions that their left rows' batches got, in the `column` where those were

@@ -227,8 +227,7 @@ impl Receipts {
         receipt.retracted = catalog.retraction_of(version);
         let companion = state.catalogs.companion(&catalog.name, version);
         receipt.objects = companion.map(|_| Objects {
-            may_have_changed: catalog.has_withdrawn_after(version)
-                || catalog.has_merged_after(version),
+            may_have_changed: !catalog.shows_as_stored(version, state.version()),
             ..Objects::unread(&catalog.layout)
         });
         if receipt.has_expired || matches.is_empty() {
@@ -238,6 +237,8 @@ impl Receipts {
             let right = catalog_for_batch(state, &wanted.catalog, key, version)?;
             let layouts = [catalog, right].map(|of| of.layout_at(version));
             let task = self.task_of(&catalog.name, wanted, layouts).await;
+            let task =
+                task.and_then(|task| task.check_repeats_receipt(batch, state).map(|()| task));
             let schema = match &task {
                 Ok(task) => task.schema().clone(),
                 Err(Error::InvalidInput(_)) => Schema::empty().into(),

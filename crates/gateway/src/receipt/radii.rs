@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
+use skyweave_ledger::Alteration::*;
 use skyweave_ledger::{Match, OwnerId, State, Version};
 use skyweave_query::{Plan, Side, Task};
 use skyweave_sky::Extremes;
@@ -67,24 +68,28 @@ impl Receipts {
         let field = column.and_then(|name| scout.layouts[0].schema.field_with_name(name).ok());
         let asked = (column, field.and_then(skyweave_batch::unit_of), &scout.pushdown);
         let key = postcard::to_extend(&asked, Vec::new()).map_err(Error::internal)?;
-        let (scouted, changed) =
-            (self.radii.of((catalog.id(), key)), at.min(catalog.last_changed()));
-        let mut known = scouted.lock().await;
+        let (scouted, task) = (self.radii.of((catalog.id(), key)), Arc::new(Task::new(scout)?));
+        let (changed, mut known) = (at.min(catalog.last_altered()), scouted.lock().await);
         let (mut rows, mut extremes) = (state.catalogs.rows_at(catalog, at), Extremes::default());
-        match &*known {
-            Some((version, earlier)) if *version == changed => return Ok(Some(earlier.clone())),
-            // A row that has gone may have had a radius that is refused.
-            Some((version, earlier))
-                if *version < changed
-                    && !catalog.has_withdrawn_after(*version)
-                    && !catalog.has_retracted_between(*version, changed) =>
-            {
+        if let Some((version, earlier)) = &*known {
+            let objects = catalog.layout_at(at).column_of_objects();
+            let (mut has_gained, mut is_void) = (false, *version > catalog.last_altered());
+            for alteration in catalog.alterations(changed.min(*version), changed.max(*version)) {
+                match alteration {
+                    Gained | Superseded => has_gained = true,
+                    // A row that has gone may have had a radius that is refused.
+                    Created | Columns | Withdrawn | Retracted => is_void = true,
+                    Merged => is_void |= objects.is_some_and(|column| task.tests_column(column)),
+                }
+            }
+            if !is_void && !has_gained {
+                return Ok(Some(earlier.clone()));
+            } else if !is_void && *version < changed {
                 rows.versions.oldest = Version(version.0 + 1);
                 extremes = Extremes::clone(earlier);
             }
-            _ => {}
         }
-        let (task, tiling) = (Arc::new(Task::new(scout)?), state.tiling.clone());
+        let tiling = state.tiling.clone();
         let plan = Plan { task, tiling, sources: vec![rows] };
         let (cells, ticket) = (plan.cells(), self.desk.issue_for_receipt(None));
         let job = self.reader.job(plan, state, ticket);

@@ -79,7 +79,7 @@ impl Gateway {
                 whole_versions(catalog.events_after(after, &read).take_while(has_name), most);
 
             // The ledger does not list what a retention has retracted, so those events are added here.
-            lapsed = lapsed.max(catalog.retention.lapsed_by(after).through);
+            lapsed = lapsed.max(catalog.retention.last_retracted_by(after));
             let by = versions.last().filter(|_| !is_last).map_or(state.version(), |last| last.0);
             let aged = self.view.keys.lapsed(&state, catalog, (lapsed, by), most.into()).await?;
             if !aged.is_empty() {
@@ -121,7 +121,7 @@ impl Gateway {
             origin: state.origin_at(version),
             digest,
             lapsed: lapsed
-                .max(named.map_or(lapsed, |of| of.catalog.retention.lapsed_by(version).through)),
+                .max(named.map_or(lapsed, |of| of.catalog.retention.last_retracted_by(version))),
         };
         Ok(Page { events, cursor, is_last })
     }

@@ -104,8 +104,9 @@ impl Writer {
             known.searched = objects.map(|of| (of.id(), version));
             return Ok(true);
         }
-        let since =
-            before.filter(|(of, since)| !of.has_lost_rows(*since, version)).map(|(_, since)| since);
+        let since = before
+            .filter(|(of, since)| of.has_only_gained(*since, version))
+            .map(|(_, since)| since);
         let found = match objects {
             Some(objects) => {
                 self.pairs_at_once(known, (objects, since), state).await.unwrap_or_default()

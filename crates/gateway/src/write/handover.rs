@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use skyweave_batch::Audit;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Match, Segment, State, Target, Version};
+use skyweave_ledger::{Catalog, Match, Segment, State, Target, Version};
 use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Seal, Voucher};
 use skyweave_sky::Cell;
 
@@ -114,10 +114,7 @@ fn audit(brief: &Brief, vouchers: &[Voucher], seal: &Seal) -> Result<Audit> {
 fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Segment]) -> bool {
     let matches = brief.visit.matches.iter().zip(&brief.matched);
     let mut names = matches.filter(|(_, matched)| matched.is_some()).map(|(of, _)| of);
-    let has_same_columns = |name: &str| {
-        let catalog = state.catalogs.at(name, version);
-        catalog.is_ok_and(|of| of.shapes.at(brief.planned) == of.shapes.at(version))
-    };
+    let has_same_columns = |own: &Catalog| own.shapes.at(brief.planned) == own.shapes.at(version);
     let is_same = |Match { catalog: name, radius, .. }: &Match| {
         let Ok(right) = state.catalogs.at(name, version) else { return false };
         let mut near = segments.iter().flat_map(|of| {
@@ -125,14 +122,11 @@ fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Se
                 right.segments.tail_near(of.cell, radius.angle().min(right.layout.margin.angle()));
             right.segments.cut_overlapping(of.cell).chain(tail)
         });
-        right.created <= brief.planned
-            && has_same_columns(name)
-            && !right.has_merged_after(brief.planned)
-            && !right.has_lost_rows(brief.planned, version)
+        right.has_only_gained(brief.planned, version)
             && near.all(|of| of.versions.newest <= brief.planned || of.versions.oldest > version)
     };
     // A catalog forgets the segments that only expired versions had.
-    has_same_columns(&brief.visit.catalog)
+    state.catalogs.at(&brief.visit.catalog, version).is_ok_and(has_same_columns)
         && brief.planned < version
         && state.calendar.horizon <= version
         && names.all(is_same)

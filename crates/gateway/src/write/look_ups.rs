@@ -31,7 +31,7 @@ use crate::replication::staging::Staging;
 
 /// Each request names all the ids of its search, so many are divided among several.
 /// These take turns, because a node keeps only the task that it compiled last.
-const IDS_PER_SEARCH: usize = 1 << 16;
+pub(super) const IDS_PER_SEARCH: usize = 1 << 16;
 
 /// Many rows may share an id. Their tombstones are all in memory, at some 100 bytes each.
 const MOST_ROWS: usize = 4_000_000;
@@ -158,7 +158,7 @@ impl Writer {
         catalog.check_keeps_ids(state.catalogs.layout_of(name, &batch.target)?, true)?;
 
         let stands =
-            |(last, _): &(Arc<Withdrawal>, _)| !catalog.has_lost_rows(last.looked_at, looked_at);
+            |(last, _): &(Arc<Withdrawal>, _)| catalog.has_only_gained(last.looked_at, looked_at);
         let last = so_far.last.take().filter(stands);
         let since = last.as_ref().map_or(Version(0), |(last, _)| last.looked_at);
         let Layout { id, ra, dec, .. } = *catalog.layout;

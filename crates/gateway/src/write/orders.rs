@@ -222,7 +222,7 @@ fn matched_on_nodes<'a>(
             return Ok(None);
         }
         // An order would repeat the merges of its objects for each segment.
-        if right.has_merged_after(Default::default()) {
+        if right.merges_by(state.version()).is_some() {
             return Ok(None);
         }
         if *name != visit.catalog && assuming::is_widened(wanted, [&own.layout, &right.layout]) {

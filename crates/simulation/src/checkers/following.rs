@@ -78,7 +78,7 @@ impl Follower {
             for (key, batch) in changed {
                 // The rows of a saved result are for its own checker to count.
                 let given = self.given.get(events.len()).filter(|_| batch.saved.is_some());
-                let rows = given.map_or(batch.rows().count() as u64, |event| event.rows);
+                let rows = given.map_or(batch.rows_left() as u64, |event| event.rows);
                 let time = history.time_of(batch.version);
                 let ids = if batch.is_retracted { Vec::new() } else { batch.withdrew };
                 let withdrawn =

@@ -30,12 +30,13 @@ impl Keys {
         (mut after, by): (Version, Version),
         most: usize,
     ) -> Result<Vec<(Version, Record)>> {
-        let (last, mut found) = (catalog.retention.lapsed_by(by).through, Vec::new());
+        let (last, mut found) = (catalog.retention.last_retracted_by(by), Vec::new());
         while after < last {
             let records = self.next_records(state, catalog, after, Aged::MOST_BATCHES).await?;
             after = records.last().ok_or_else(lacking)?.batch.version;
             for record in records.into_iter().take_while(|of| of.batch.version <= last) {
-                let at = catalog.retention.lapse_of(record.batch.version).ok_or_else(lacking)?.at;
+                let at =
+                    catalog.retention.retraction_of(record.batch.version).ok_or_else(lacking)?;
                 if found.len() > most && found.last().is_some_and(|(earlier, _)| *earlier < at) {
                     return Ok(found);
                 }

@@ -214,7 +214,7 @@ impl Keys {
         filed.extend(retracted.into_iter().map(by_version));
         let event = |&(version, batch): &(Version, Version)| {
             let record = catalog.unfiled_record(batch).or(filed.get(&batch));
-            Ok::<_, Error>(record.ok_or_else(reading::lacking)?.event_at(version))
+            Ok::<_, Error>(catalog.event_at(record.ok_or_else(reading::lacking)?, version))
         };
         versions.iter().map(event).collect()
     }
