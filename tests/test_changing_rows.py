@@ -331,3 +331,22 @@ def test_what_the_commands_change_is_backed_up_and_served(tmp_path):
         asked = {"LANG": "ADQL", "QUERY": "SELECT id FROM stars", "FORMAT": "csv"}
         lines = web.post(f"{served['http']}/tap/sync", data=asked).text.split()
     assert sorted(map(int, lines[1:])) == sorted(replay.ids())
+
+
+def test_a_withdrawal_cannot_be_replaced(sky, name):
+    sky.ingest(name, STARS)
+    sky.withdraw(name, [1], key="ticket")
+    with pytest.raises(skyweave.InvalidInput, match="cannot be undone"):
+        sky.ingest(name, one_row(9000), replaces=["ticket"])
+
+
+def test_the_nearest_with_no_radius_is_found_beyond_cells_that_have_lost_their_rows(tmp_path):
+    rows, targets = all_sky(1, 20_000), all_sky(2, 100)
+    with skyweave.open(tmp_path, rows_per_cell=50) as sky:
+        sky.ingest("stars", rows)
+        # Some parts of the sky lose nearly all their rows, and the rest lose a few.
+        is_gone = (rows["dec"].to_numpy() > 30) | (np.arange(len(rows)) % 10 == 0)
+        sky.withdraw("stars", rows["id"].filter(is_gone))
+        found = sky.match(targets, "stars", find="nearest", k=3).to_arrow()
+    expected = brute_force.match(targets, rows.filter(~is_gone), np.inf, find="nearest", k=3)
+    brute_force.assert_same(found, expected)

@@ -360,3 +360,67 @@ def test_a_column_that_the_objects_keep_is_not_guessed_to_be_their_id(sky, name)
     sky.ingest(objects, rows, id="number")
     with pytest.raises(InvalidInput, match="as id"):
         sky.ingest(objects, rows, upsert=True)
+
+
+def test_an_upsert_keeps_the_tallies_that_it_does_not_bring(sky, name):
+    objects = f"{name}@objects"
+    for number in range(3):
+        seen = stars(1, 2, first_id=2 * number, mjd=[61000.0 + number] * 2)
+        sky.ingest(name, seen, associate=Associate(1, time="mjd"))
+    edits = stars(1, 3, 5, flux=[4.0, 5.0, 6.0])
+    version = sky.ingest(objects, edits, key="fluxes", upsert=True).version
+    assert [column(sky, objects, each) for each in ("ra", "flux", *TALLIED[3:])] == [
+        [1, 3, 5],
+        [4, 5, 6],
+        [3, 3, 0],
+        [61000, 61000, None],
+        [61002, 61002, None],
+    ]
+    sky.ingest(objects, stars(1, detections=[9]), upsert=True)
+    assert [column(sky, objects, each)[0] for each in TALLIED[3:]] == [9, 61000, 61002]
+    assert sky.ingest(objects, edits, key="fluxes", upsert=True).version == version
+
+
+def test_no_detection_is_lost_to_upserts_that_race_with_visits(sky, name):
+    objects, rule = f"{name}@objects", Associate(1, position="first")
+    sky.ingest(objects, stars(1, flux=[0.0]))
+
+    def send(number):
+        if number % 3:
+            return sky.ingest(name, stars(1, first_id=number), associate=rule)
+        return sky.ingest(objects, stars(1, flux=[float(number)]), upsert=True)
+
+    with ThreadPoolExecutor(6) as senders:
+        list(senders.map(send, range(30)))
+    assert column(sky, objects, "detections") == [20]
+
+
+def test_the_id_of_a_withdrawn_object_goes_to_no_other_star_while_detections_have_it(sky, name):
+    objects, rule = f"{name}@objects", Associate(1, new_id="id")
+    sky.ingest(name, stars(10), associate=rule)
+    sky.ingest(name, stars(10, first_id=2), associate=rule)
+    sky.withdraw(objects, ids=[1])
+    with pytest.raises(Conflict, match="the id 1"):
+        sky.ingest(name, stars(200), associate=rule, upsert=True)
+    with pytest.raises(Conflict, match="withdrawn object still have the id 1"):
+        sky.ingest(objects, stars(200))
+    with pytest.raises(Conflict, match="withdrawn object still have the id 1"):
+        sky.ingest(objects, stars(200), key="load", part=(0, 1))
+    sky.ingest(objects, stars(10), upsert=True)
+    assert given(sky.ingest(name, stars(10, first_id=3), associate=rule)) == [1]
+
+
+def test_a_stored_seed_gets_its_receipt_whatever_columns_later_seeds_have_brought(sky, name):
+    objects = f"{name}@objects"
+    version = sky.ingest(objects, stars(1), key="north").version
+    sky.ingest(objects, stars(2, number=[2]), id="number")
+    assert sky.ingest(objects, stars(1), key="north").version == version
+
+
+def test_the_widest_batch_can_be_sent_again_though_it_is_given_a_column_of_objects(tmp_path):
+    rows = stars(1, **{f"c{number}": [1.0] for number in range(9997)})
+    with skyweave.open(tmp_path) as sky:
+        versions = [sky.ingest("wide", rows, key=key, associate=1).version for key in "aab"]
+        assert versions == [1, 1, 2]
+        with pytest.raises(InvalidInput, match="over 10000 columns"):
+            sky.ingest("wide", {**rows, "more": [1.0]}, associate=1, evolve=True)

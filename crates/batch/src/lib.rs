@@ -80,7 +80,7 @@ pub use measures::{Measures, scale_of, scaled_numbers};
 pub use mixtures::{NUMBERS_AND_WORDS, PADDED_TO, SETTLED_TYPE, UNEVEN_NUMBERS, is_numeric_text};
 pub use names::{ColumnNames, has_twin_names};
 pub use noted::Noted;
-pub use object_seeds::Seeding;
+pub use object_seeds::{Replaced, Seeding};
 pub use object_states::{Object, StoredObjects};
 pub use objects::{
     Detections, Settlement, check_candidates, columns_of_rules, new_id_in_use, settle,

@@ -1,16 +1,20 @@
 //! Giving a survey's own table of objects the columns of a companion.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, new_null_array,
+};
+use arrow::compute::kernels::zip::zip;
+use arrow::compute::{CastOptions, cast_with_options, is_not_null, take};
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type, Schema, SchemaRef};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, OBJECT_ID, TALLIES};
 use skyweave_sky::Radius;
 
 use crate::roles::metadata_without_role;
-use crate::{ColumnNames, DeclaredMotion, Intake, Purpose, convertible, stored_type};
+use crate::{ColumnNames, DeclaredMotion, Intake, Purpose, Run, convertible, stored_type};
 
 /// How the columns of one table become those of a companion.
 pub struct Seeding {
@@ -99,6 +103,11 @@ impl Seeding {
         self.sources[0].map_or(OBJECT_ID, |column| self.given.field(column).name())
     }
 
+    /// The companion's columns of tallies that the table does not have.
+    pub fn lacking_tallies(&self) -> Vec<usize> {
+        (0..self.sources.len()).filter(|&column| self.sources[column].is_none()).collect()
+    }
+
     /// Some `rows` of the table, with the companion's columns.
     pub fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let names =
@@ -129,6 +138,35 @@ impl Seeding {
             columns.push(values);
         }
         RecordBatch::try_new(Arc::new(Schema::new(fields)), columns).map_err(Error::internal)
+    }
+}
+
+/// The `stored` objects that an upsert replaces, whose tallies it keeps unless it brings its own.
+pub struct Replaced {
+    stored: RecordBatch,
+    rows_by_id: HashMap<i64, u32>,
+}
+
+impl Replaced {
+    /// These rows begin with the columns of a tallied companion.
+    pub fn new(stored: RecordBatch) -> Self {
+        let ids = stored.column(0).as_primitive::<Int64Type>().values();
+        Self { rows_by_id: ids.iter().copied().zip(0..).collect(), stored }
+    }
+
+    /// A `run` of the upsert, in which each of these objects has its stored values in the `kept` columns.
+    pub fn kept_in(&self, run: &Run, kept: &[usize]) -> Result<Run> {
+        let (schema, mut columns, count) = run.rows_in_order()?.load()?.into_parts();
+        let ids = columns[0].as_primitive::<Int64Type>().values();
+        let rows = UInt32Array::from_iter(ids.iter().map(|id| self.rows_by_id.get(id).copied()));
+        let is_stored = is_not_null(&rows).map_err(Error::internal)?;
+        for &column in kept {
+            let stored = take(self.stored.column(column), &rows, None).map_err(Error::internal)?;
+            columns[column] =
+                zip(&is_stored, &stored, &columns[column]).map_err(Error::internal)?;
+        }
+        let rows = RecordBatch::try_new(schema, columns).map_err(Error::internal)?;
+        Run::new(rows, UInt32Array::from_iter_values(0..count as u32), run.seen.clone())
     }
 }
 

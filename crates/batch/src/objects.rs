@@ -317,6 +317,6 @@ impl<'a> Settler<'a> {
 /// The refusal of a detection that would found an object with an `id` that another has. That is from the column with this `name`.
 pub fn new_id_in_use(name: &str, id: i64) -> Error {
     Error::conflict(format!(
-        "a row would found an object with the id {id}, which another object has; give it another '{name}', or withdraw that object"
+        "a row would found an object with the id {id}, which another object has, or has had and left to its detections; give it another '{name}'"
     ))
 }

@@ -55,6 +55,27 @@ pub(crate) struct Sorted {
     scratch: Arc<Scratch>,
 }
 
+impl Sorted {
+    /// The same table, with what `change` makes of each run. That must leave its keys as they are.
+    pub(crate) async fn with_runs(
+        &self,
+        change: impl Fn(&Run) -> Result<Run> + Send + 'static,
+    ) -> Result<Self> {
+        let Self { runs, fingerprint, seen, is_visit, lane, layout, scratch } = self;
+        let (old, room) = (runs.clone(), scratch.clone());
+        let each = move || old.iter().map(|run| change(run)?.kept_in(&room)).collect();
+        Ok(Self {
+            runs: lane.compute(each).await?,
+            fingerprint: *fingerprint,
+            seen: seen.clone(),
+            is_visit: *is_visit,
+            lane: lane.clone(),
+            layout: layout.clone(),
+            scratch: scratch.clone(),
+        })
+    }
+}
+
 /// Sorts the tables of batches and of queries alike.
 pub(crate) struct Sorter {
     pub(crate) view: Arc<View>,

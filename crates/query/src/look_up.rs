@@ -18,7 +18,16 @@ impl Task {
         ids: IdList,
         columns: &[usize],
     ) -> Result<Self> {
-        let filters = vec![(Side::Left, Test::among(Output::Column(Side::Left, layout.id), ids))];
+        Self::looking_up_by((catalog, layout), (layout.id, ids), columns)
+    }
+
+    /// The same for the ids in any one `column`, such as that of the objects.
+    pub fn looking_up_by(
+        (catalog, layout): (&str, &Arc<Layout>),
+        (column, ids): (usize, IdList),
+        columns: &[usize],
+    ) -> Result<Self> {
+        let filters = vec![(Side::Left, Test::among(Output::Column(Side::Left, column), ids))];
         let outputs = columns.iter().map(|&column| Output::Column(Side::Left, column)).collect();
         Self::new(Binding {
             query: Query::search(Source::Catalog(catalog.into())),

@@ -11,6 +11,7 @@ use skyweave_ledger::{
 use skyweave_protocol::{Heading, Ingest, Withdraws};
 use skyweave_sky::Radius;
 
+use super::changes::check_is_no_withdrawal;
 use super::fits::Fits;
 use super::{Writer, objects, reruns};
 use crate::receipt::tasks::check_matches;
@@ -146,6 +147,7 @@ fn admit(
     match earlier {
         None => {
             state.catalogs.check_room(ingest.author.as_ref(), catalog, 0)?;
+            replaces.iter().try_for_each(|old| check_is_no_withdrawal(&state, catalog, old))?;
             state.catalogs.check_replaceable((catalog, key), &replaces, *as_of)?
         }
         Some(_) => {

@@ -307,7 +307,7 @@ impl Writer {
             let (schema, mut columns, _) = log.into_parts();
             columns[column] = objects;
             let rows = RecordBatch::try_new(schema, columns).map_err(Error::internal)?;
-            Ok(((new, [states, tombstones], rows), IdList::of_integers(doubtful)?))
+            Ok(((new, [states, tombstones], rows), doubtful))
         };
         let (settled, doubtful) = self.view.workers.lane(true).compute(settled).await?;
         // The other ids had never been used by `state`. The ledger knows of any that have been since.
@@ -315,8 +315,13 @@ impl Writer {
             && let Some(objects) = companion.filter(|_| !doubtful.is_empty())
         {
             metrics::counter!("skyweave_new_id_look_ups_total").increment(1);
-            let found = self.rows_with_ids((state, objects), (&doubtful, Version(0)), &[0]).await?;
-            ids_in(&found).first().map_or(Ok(()), |&id| Err(new_id_in_use(column, id)))?;
+            let ids = IdList::of_integers(doubtful.clone())?;
+            let found = self.rows_with_ids((state, objects), (&ids, Version(0)), &[0]).await?;
+            let in_use = match ids_in(&found).first() {
+                Some(&id) => Some(id),
+                None => self.id_of_withdrawn_object(state, &objects.name, &doubtful).await?,
+            };
+            in_use.map_or(Ok(()), |id| Err(new_id_in_use(column, id)))?;
         }
         Ok(settled)
     }

@@ -41,7 +41,19 @@ impl Writer {
         )
     }
 
-    /// The same for any rows that `ingest` brings. They are compressed if `is_packed` is set.
+    /// The route of a commit that has no rows, or none yet.
+    pub(super) async fn stage_nothing<'a>(
+        &'a self,
+        ingest: &'a Ingest,
+        state: &State,
+    ) -> Result<Route<'a>> {
+        let staging = Staging::new(self.view.roster.lease(state), state.position);
+        let (epoch, _credit) =
+            (staging.lease.epoch, self.grant_credit(ingest, [].into_iter()).await?);
+        Ok(Route::Alone { staging, segments: Vec::new(), epoch, _credit })
+    }
+
+    /// Stages any rows that `ingest` brings. They are compressed if `is_packed` is set.
     pub(super) async fn stage_in_cells<'a>(
         &'a self,
         (ingest, sorted): (&'a Ingest, &Sorted),

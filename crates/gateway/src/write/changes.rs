@@ -62,12 +62,7 @@ impl Writer {
         let after = state.clone().after(change, as_of)?;
         match change {
             Change::Retract { catalog, key } => {
-                let batch = state.catalogs.get(catalog).and_then(|of| of.batch(key).ok()?);
-                if batch.is_some_and(|of| of.fingerprint.rows == 0 && of.hidden.rows > 0) {
-                    return Err(invalid!(
-                        "'{key}' is a withdrawal, which cannot be undone; search an earlier version for its rows, and ingest them again"
-                    ));
-                }
+                check_is_no_withdrawal(&state, catalog, key)?;
                 let added = retractions(&after) - retractions(&state);
                 self.view.check_room_for_retractions(&state, added)
             }
@@ -76,4 +71,15 @@ impl Writer {
             _ => Ok(()),
         }
     }
+}
+
+/// Refuses to retract or replace a withdrawal. That would bring no row back.
+pub(super) fn check_is_no_withdrawal(state: &State, catalog: &str, key: &str) -> Result<()> {
+    let batch = state.catalogs.get(catalog).and_then(|of| of.batch(key).ok()?);
+    if batch.is_some_and(|of| of.fingerprint.rows == 0 && of.hidden.rows > 0) {
+        return Err(invalid!(
+            "'{key}' is a withdrawal, which cannot be undone; search an earlier version for its rows, and ingest them again"
+        ));
+    }
+    Ok(())
 }

@@ -11,7 +11,7 @@ use skyweave_runtime::turns::Asker;
 use super::Writer;
 use super::admit::{Admitted, check};
 use super::commit::{Pending, Route};
-use super::object_edits::{Edit, as_objects};
+use super::object_edits::{Edit, Tallies, as_objects};
 use super::objects::with_object_column;
 use super::withdrawing::{ids_of, within_limits};
 use crate::receipt::Stored;
@@ -79,7 +79,7 @@ impl Writer {
                 (None, self.admit(state, ingest, &rows.heading).await?)
             }
         };
-        match (self.store_admitted(ingest, admitted, rows, stopwatch).await, stale_at) {
+        match (self.store_admitted(ingest, admitted, (rows, None), stopwatch).await, stale_at) {
             // Its rows have been read, so only its sender can have them judged by other columns.
             (Err(refusal), Some(version)) if !refusal.may_pass() => {
                 let (latest, Ingest { catalog, key, .. }) =
@@ -101,21 +101,20 @@ impl Writer {
         let (ingest, state) =
             (&Ingest { may_evolve: true, ..ingest.clone() }, self.view.roster.latest().await?);
         state.check_has_reached(ingest.as_of)?;
-        let rows = as_objects(rows, &state, &ingest.catalog)?;
+        let state = self.view.keys.recall_batch(state, (&ingest.catalog, &ingest.key, &[])).await?;
+        let (rows, tallies) = as_objects(rows, &state, ingest)?;
         let admitted = self.admit(state, ingest, &rows.heading).await?;
-        self.store_admitted(ingest, admitted, rows, stopwatch).await
+        self.store_admitted(ingest, admitted, (rows, Some(tallies)), stopwatch).await
     }
 
     async fn store_admitted(
         self: &Arc<Self>,
         ingest: &Ingest,
         admitted: Admitted,
-        rows: Rows,
+        (rows, of_objects): (Rows, Option<Tallies>),
         stopwatch: &mut Stopwatch,
     ) -> Result<Stored> {
         let target = admitted.target(ingest);
-        let name = Some(&ingest.catalog).filter(|name| is_companion(name));
-        let is_tallied = name.map(|name| admitted.state.catalogs.is_seeded_with_tallies(name));
         let Admitted { intake, earlier, .. } = admitted;
         let incoming = Incoming {
             intake: Arc::new(intake),
@@ -151,9 +150,12 @@ impl Writer {
             let identified = self.identify_new_rows((&ingest.catalog, look), &sorted);
             batch.commit.identities = Box::pin(identified).await?;
         }
-        if let Some(is_tallied) = is_tallied {
-            let route = Box::pin(self.stage_alone(ingest, &sorted, stopwatch)).await?;
-            let edit = Edit::Seed { sorted: &sorted, is_tallied };
+        if let Some(tallies) = &of_objects {
+            let route = match tallies.kept.is_empty() {
+                true => Box::pin(self.stage_alone(ingest, &sorted, stopwatch)).await?,
+                false => self.stage_nothing(ingest, &self.view.roster.ledger.known()).await?,
+            };
+            let edit = Edit::Seed(&sorted, tallies);
             return Box::pin(self.commit_edit((batch, edit), route, stopwatch)).await;
         } else if ingest.withdraws == Withdraws::SameIds {
             batch = batch.withdrawing(ids_of(&sorted).await?);

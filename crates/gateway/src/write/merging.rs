@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::compute::{cast, concat_batches, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
 use futures::stream::TryStreamExt;
@@ -18,7 +18,7 @@ use skyweave_ledger::{
 use skyweave_protocol::{Ingest, Rows, Stopwatch};
 
 use super::Writer;
-use super::object_edits::{Attempt, Edit, edit_of, ids_in};
+use super::object_edits::{Attempt, Edit, as_hidden, edit_of, ids_in};
 use crate::receipt::Stored;
 
 fn column_of(ids: impl Iterator<Item = i64>) -> ArrayRef {
@@ -135,9 +135,7 @@ impl Writer {
             let is_hidden = |id: &i64| is_tallied || !joining.contains_key(id);
             let hidden = all.column(0).as_primitive::<Int64Type>().values().iter().map(is_hidden);
             let hidden = filter_record_batch(&all, &Vec::from_iter(hidden).into());
-            let places = Vec::from_iter((0..3).chain(columns.len()..columns.len() + 3));
-            let hidden: RecordBatch =
-                hidden.and_then(|rows| rows.project(&places)).map_err(Error::internal)?;
+            let hidden = as_hidden(&hidden.map_err(Error::internal)?)?;
             Ok((run, joining.len() as u64, hidden))
         };
         let (run, kept_count, hidden) = self.view.workers.lane(false).compute(work_out).await?;

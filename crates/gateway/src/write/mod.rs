@@ -44,6 +44,7 @@ mod shares;
 mod taken_out;
 mod turns;
 mod withdrawing;
+mod withdrawn_ids;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;

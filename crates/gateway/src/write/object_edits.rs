@@ -6,12 +6,14 @@
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::concat_batches;
 use arrow::datatypes::{Int64Type, UInt64Type};
 use futures::stream::StreamExt;
-use skyweave_batch::{Run, Seeding};
+use skyweave_batch::{Replaced, Run, Seeding};
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_ledger::{
-    IdList, Ids, OBJECT_ID, ObjectEdit, Spots, State, Withdrawal, governing_name, objects_changed,
+    Catalog, IdList, Ids, OBJECT_ID, ObjectEdit, Spots, State, Withdrawal, governing_name,
+    objects_changed,
 };
 use skyweave_protocol::{Heading, Ingest, MOST_ROWS_OF_A_VISIT, Rows, Stopwatch, Withdraws};
 use skyweave_sky::{Key, Radius};
@@ -31,12 +33,20 @@ const MOST_ATTEMPTS: usize = 100;
 
 /// What a batch of a companion is to do.
 pub(super) enum Edit<'a> {
-    /// Store these rows, which were made for a companion that is tallied or is not.
-    Seed { sorted: &'a Sorted, is_tallied: bool },
+    /// Store these rows. If any tallies are kept, each attempt stages the rows for itself.
+    Seed(&'a Sorted, &'a Tallies),
     /// Take away the objects with these ids.
     Withdraw(IdList),
     /// Merge the first of each of these pairs into the second. They are in order.
     Merge(Vec<(i64, i64)>),
+}
+
+/// What a table of objects has to do with the tallies of its companion.
+pub(super) struct Tallies {
+    /// Whether its rows were made for a companion that has them.
+    is_tallied: bool,
+    /// The columns of those that an upsert lacks, in which each object keeps what it has.
+    pub(super) kept: Vec<usize>,
 }
 
 /// What one look at the objects has led to.
@@ -49,25 +59,29 @@ pub(super) struct Attempt<'a> {
     pub(super) rows: Option<(Route<'a>, skyweave_ledger::Target)>,
 }
 
-/// Some `rows` with the columns of the companion `name`, as `state` has it.
+/// The `rows` of `ingest` with the columns of its companion, as `state` has that and its key.
 pub(super) fn as_objects(
     Rows { heading, batches }: Rows,
     state: &State,
-    name: &str,
-) -> Result<Rows> {
-    let seeding =
-        Seeding::new(&heading.schema, &heading.names, state.catalogs.is_seeded_with_tallies(name))?;
+    Ingest { catalog: name, key, part, withdraws, .. }: &Ingest,
+) -> Result<(Rows, Tallies)> {
+    let is_tallied = state.catalogs.is_seeded_with_tallies(name);
+    let seeding = Seeding::new(&heading.schema, &heading.names, is_tallied)?;
     let guessed =
         Some(seeding.id_column()).filter(|&id| heading.names.id.is_none() && id != OBJECT_ID);
     if let Some((id, objects)) = guessed.zip(state.catalogs.get(name))
         && objects.layout.schema.fields().find(id).is_some()
+        && state.catalogs.earlier(name, key, *part)?.is_none()
     {
         return Err(invalid!(
             "'{name}' keeps the column '{id}' beside its objects' ids, so it is not taken for them; name the column that has those, as id"
         ));
     }
     let heading = Heading { schema: seeding.schema.clone(), names: seeding.names.clone() };
-    Ok(Rows { heading, batches: batches.map(move |rows| seeding.apply(&rows?)).boxed() })
+    let kept =
+        if *withdraws == Withdraws::SameIds { seeding.lacking_tallies() } else { Vec::new() };
+    let batches = batches.map(move |rows| seeding.apply(&rows?)).boxed();
+    Ok((Rows { heading, batches }, Tallies { is_tallied, kept }))
 }
 
 /// Where the rows with these `keys` are.
@@ -103,6 +117,12 @@ pub(super) fn edit_of(
     })
 }
 
+/// Some objects that were `found`, with only the columns that their tombstones are made from.
+pub(super) fn as_hidden(found: &RecordBatch) -> Result<RecordBatch> {
+    let count = found.num_columns();
+    found.project(&Vec::from_iter((0..3).chain(count - 3..count))).map_err(Error::internal)
+}
+
 /// The ids of the objects that were `found`, in order.
 pub(super) fn ids_in(found: &[RecordBatch]) -> Vec<i64> {
     let each = found.iter().flat_map(|rows| rows.column(0).as_primitive::<Int64Type>().values());
@@ -112,7 +132,7 @@ pub(super) fn ids_in(found: &[RecordBatch]) -> Vec<i64> {
 }
 
 impl Writer {
-    /// Publishes `batch`, which is of a companion. Unless it is a merge, its rows have gone by `route`.
+    /// Publishes `batch`, which is of a companion. Unless each attempt stages its rows, they have gone by `route`.
     pub(super) async fn commit_edit<'a>(
         self: &'a Arc<Self>,
         (mut batch, edit): (Pending<'a>, Edit<'_>),
@@ -188,7 +208,7 @@ impl Writer {
             return Ok(Attempt { withdrawal, ..Attempt::default() });
         }
         match edit {
-            &Edit::Seed { sorted, is_tallied } => {
+            &Edit::Seed(sorted, Tallies { is_tallied, kept }) => {
                 let mut attempt =
                     if part.is_some() || sorted.fingerprint.rows > MOST_ROWS_OF_A_VISIT {
                         let absent = self.check_ids_are_new(&state, ingest, sorted).await?;
@@ -199,46 +219,69 @@ impl Writer {
                         };
                         Attempt { edit: Some(edit), ..Attempt::default() }
                     } else {
-                        self.replacing(&state, ingest, &ids_of(sorted).await?, &sorted.runs).await?
+                        let (ids, rows) = (ids_of(sorted).await?, Some((sorted, &kept[..])));
+                        self.replacing(&state, batch, &ids, rows).await?
                     };
-                attempt.edit.iter_mut().for_each(|edit| edit.is_tallied = is_tallied);
+                attempt.edit.iter_mut().for_each(|edit| edit.is_tallied = *is_tallied);
                 Ok(attempt)
             }
-            Edit::Withdraw(ids) => self.replacing(&state, ingest, ids, &[]).await,
+            Edit::Withdraw(ids) => self.replacing(&state, batch, ids, None).await,
             Edit::Merge(pairs) => Box::pin(self.merging(&state, ingest, pairs)).await,
         }
     }
 
-    /// The attempt to put the rows of some `runs` in the place of the objects that have these `ids`, if `ingest` may do that.
+    /// The attempt to put any `new` rows in the place of the objects that have these `ids`, if `batch`
+    /// may do that. They come with the columns in which those objects keep their values.
     async fn replacing<'a>(
-        &self,
+        &'a self,
         state: &State,
-        ingest: &Ingest,
+        batch: &Pending<'a>,
         ids: &IdList,
-        runs: &[Run],
+        new: Option<(&Sorted, &[usize])>,
     ) -> Result<Attempt<'a>> {
-        let (name, objects) = (&ingest.catalog, state.catalogs.get(&ingest.catalog));
+        let (ingest, name) = (batch.ingest, &batch.ingest.catalog);
+        let (runs, kept) = new.map_or((&[][..], &[][..]), |(new, kept)| (&new.runs, kept));
+        let objects = state.catalogs.get(name);
+        // If a plain radius has begun the companion meanwhile, the ledger refuses this attempt.
+        let last_kept = kept.last().filter(|_| objects.is_some_and(Catalog::is_tallied));
+        let columns = Vec::from_iter(0..=last_kept.copied().unwrap_or(2));
         let found = match objects {
             Some(objects) => {
-                self.rows_with_ids((state, objects), (ids, Default::default()), &[0, 1, 2]).await?
+                self.rows_with_ids((state, objects), (ids, Default::default()), &columns).await?
             }
             None => Vec::new(),
         };
         let (in_use, sought) = (ids_in(&found), ids.column()?);
-        let is_absent = |id: &&i64| in_use.binary_search(id).is_err();
-        let absent = sought.as_primitive::<Int64Type>().values().iter().filter(is_absent);
+        let sought = sought.as_primitive::<Int64Type>().values();
+        let absent = sought.iter().filter(|id| in_use.binary_search(id).is_err());
         let absent = absent.map(|&id| Ids::only(id)).fold(Ids::NONE, Ids::spanning);
         let edit = Some(ObjectEdit { absent, ..edit_of(state, name, &found, runs)? });
         let (withdrawal, tombstones) = match (ingest.withdraws, objects, in_use.first()) {
             (Withdraws::Nothing, _, Some(&id)) => return Err(id_in_use(name, id)),
-            (Withdraws::Nothing, ..) => (None, None),
+            (Withdraws::Nothing, ..) => {
+                self.check_none_was_withdrawn(state, name, sought).await?;
+                (None, None)
+            }
             (_, None, _) => (Some(Withdrawal::default()), None),
             (_, Some(objects), _) => {
+                let hidden = found.iter().map(as_hidden).collect::<Result<_>>()?;
                 let (withdrawal, staging) =
-                    self.stage_tombstones(ingest, ids, (objects, found)).await?;
+                    self.stage_tombstones(ingest, ids, (objects, hidden)).await?;
                 (Some(withdrawal), staging)
             }
         };
-        Ok(Attempt { edit, withdrawal, tombstones, rows: None })
+        let mut rows = None;
+        if let Some((sorted, kept)) = new.filter(|_| !kept.is_empty()) {
+            let mut completed = None;
+            if let Some((first, _)) = found.first().zip(last_kept) {
+                let stored = concat_batches(first.schema_ref(), &found).map_err(Error::internal)?;
+                let (replaced, kept) = (Replaced::new(stored), kept.to_vec());
+                completed = Some(sorted.with_runs(move |run| replaced.kept_in(run, &kept)).await?);
+            }
+            let (sorted, untimed) = (completed.as_ref().unwrap_or(sorted), &mut Stopwatch::start());
+            let route = Box::pin(self.stage_alone(ingest, sorted, untimed)).await?;
+            rows = Some((route, batch.target.clone()));
+        }
+        Ok(Attempt { edit, withdrawal, tombstones, rows })
     }
 }

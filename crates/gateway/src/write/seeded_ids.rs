@@ -91,6 +91,7 @@ impl Writer {
                     return Err(id_in_use(name, id));
                 }
             }
+            self.check_none_was_withdrawn(state, name, &ids).await?;
         }
         Ok(all.ids)
     }
@@ -109,9 +110,17 @@ impl Writer {
             ..Query::search(Source::Catalog(name.into()))
         };
         let task = Arc::new(Task::new(Binding::of_search(query, layout))?);
-        let plan = Plan { task, tiling: state.tiling.clone(), sources: vec![rows] };
+        Ok(self.search_all(Plan { task, tiling: state.tiling.clone(), sources: vec![rows] }, state))
+    }
+
+    /// The rows that a `plan` finds on the whole sky.
+    pub(super) fn search_all(
+        &self,
+        plan: Plan,
+        state: &State,
+    ) -> BoxStream<'static, Result<Vec<RecordBatch>>> {
         let (cells, ticket) = (plan.cells(), self.desk.issue_for_receipt(None));
         let replies = self.reader.dispatch(self.reader.job(plan, state, ticket), cells);
-        Ok(replies.map_ok(|reply| reply.batches).boxed())
+        replies.map_ok(|reply| reply.batches).boxed()
     }
 }

@@ -17,10 +17,9 @@ use skyweave_protocol::{Ingest, Rows, Stopwatch, Withdraws};
 use skyweave_store::batch_bytes;
 
 use super::Writer;
-use super::commit::{Pending, Route};
+use super::commit::Pending;
 use super::object_edits::Edit;
 use crate::receipt::Stored;
-use crate::replication::staging::Staging;
 use crate::sorting::Sorted;
 
 const MOST_IDS: usize = 1_000_000;
@@ -197,10 +196,7 @@ impl Writer {
             Noted::of_all(catalog.layout.key(), []),
         );
         let batch = Pending::new(ingest, target, fingerprint, &seen);
-        let staging = Staging::new(self.view.roster.lease(&state), state.position);
-        let (epoch, _credit) =
-            (staging.lease.epoch, self.grant_credit(ingest, [].into_iter()).await?);
-        let route = Route::Alone { staging, segments: Vec::new(), epoch, _credit };
+        let route = self.stage_nothing(ingest, &state).await?;
         match edit {
             Edit::Withdraw(ids) if !is_companion(name) => {
                 self.commit(batch.withdrawing(ids), route, stopwatch).await

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
-use skyweave_protocol::{Ingest, Receipt};
+use skyweave_protocol::{Ingest, Receipt, Withdraws};
 
 use super::Promise;
-use super::surveys::has_used_id;
+use super::surveys::{has_used_id, has_withdrawn_id};
 use super::withdrawals::lacks_an_id;
 use crate::history::{Parcel, Sending, Step};
 use crate::world::World;
@@ -72,8 +72,6 @@ pub(crate) fn on_result(
     let is_retracted = |receipt: &Receipt, version| {
         batch_at(version).is_some_and(|of| of.version == receipt.version && of.is_retracted)
     };
-    // A batch whose lapse has expired may be told of a later lapse that has expired too.
-    let may_be_joined = |at| at <= history.state.calendar.horizon && history.lapses.contains(&at);
     let has_rival = |other: &Sending| {
         other.parcel.key == *key && other.parcel.part == parcel.part && !is_ours(&other.parcel)
     };
@@ -93,8 +91,7 @@ pub(crate) fn on_result(
                 && batch.rows().count() as u64 == receipt.rows
                 && match receipt.retracted {
                     Some(at) => {
-                        is_retracted(receipt, at)
-                            && (!is_retracted(receipt, Version(at.0 - 1)) || may_be_joined(at))
+                        is_retracted(receipt, at) && !is_retracted(receipt, Version(at.0 - 1))
                     }
                     None => !is_retracted(receipt, asked_at),
                 }
@@ -108,6 +105,11 @@ pub(crate) fn on_result(
             world.trace.count("seeds of ids in use", 1);
             !is_stored && versions.any(|at| has_used_id(&history, parcel, at))
         }
+        Err(Error::Conflict(why)) if why.contains("a withdrawn object") => {
+            let mut versions = (asked_at.0..=history.state.version().0).map(Version);
+            world.trace.count("seeds of withdrawn ids", 1);
+            !is_stored && versions.any(|at| has_withdrawn_id(&history, parcel, at))
+        }
         Err(Error::Conflict(_)) => history.sendings.values().any(has_rival),
         Err(Error::Unavailable(_)) => !is_stored,
         Err(Error::NotFound(why))
@@ -118,6 +120,12 @@ pub(crate) fn on_result(
             !is_stored && versions.any(|at| lacks_an_id(&history, parcel, at))
         }
         Err(Error::NotFound(_) | Error::OutcomeUnknown(_)) => true,
+        Err(Error::InvalidInput(why)) if why.contains("is a withdrawal") => {
+            let is_replaced = |other: &Parcel| {
+                other.withdraws == Withdraws::Listed && parcel.replaces.contains(&other.key)
+            };
+            !is_stored && history.sendings.values().any(|other| is_replaced(&other.parcel))
+        }
         Err(Error::InvalidInput(_)) => {
             // A batch that is sent again is matched as of its own version.
             let since = batch_at(asked_at).map_or(asked_at, |batch| batch.version);

@@ -9,7 +9,7 @@ use skyweave_protocol::Withdraws;
 use skyweave_reference::Source;
 
 use super::Promise;
-use crate::history::{History, Parcel, Step};
+use crate::history::{Batch, History, Parcel, Step};
 use crate::stars::id;
 use crate::world::World;
 
@@ -59,7 +59,10 @@ impl Survey {
     ) -> Option<Vec<Source>> {
         if parcel.withdraws != Withdraws::Duplicates {
             for seeded in parcel.rows.iter().map(id) {
-                self.counts.remove(&seeded);
+                // An upsert brings no tallies here, so an object that it replaces keeps its own.
+                if objects.iter().all(|object| id(object) != seeded) {
+                    self.counts.remove(&seeded);
+                }
                 self.highest_id = self.highest_id.max(seeded);
             }
             return None;
@@ -89,6 +92,19 @@ pub(crate) fn has_used_id(history: &History, parcel: &Parcel, version: Version) 
     is_seed && history.rows(OBJECTS, version).iter().any(is_seeded)
 }
 
+/// Whether `parcel` is a seed, one of whose ids is that of no object at `version`, but of some detection.
+pub(crate) fn has_withdrawn_id(history: &History, parcel: &Parcel, version: Version) -> bool {
+    let has_it = |batch: &Batch| {
+        let given = history.object_ids.get(&batch.version);
+        let stored = batch.shown_rows().filter_map(|row| given?.get(&id(row)));
+        let mut shown = stored.map(|&it| history.survey.after_merges(it, batch.version, version));
+        shown.any(|object| parcel.rows.iter().any(|row| id(row) == object))
+    };
+    (parcel.catalog == OBJECTS && parcel.withdraws == Withdraws::Nothing)
+        && !has_used_id(history, parcel, version)
+        && history.at(version).get(SURVEY).is_some_and(|batches| batches.values().any(has_it))
+}
+
 pub(crate) fn on_step(world: &World, step @ Step { before, after, .. }: &Step) {
     let edit = step.batch().filter(|(entry, _)| entry.catalog == OBJECTS);
     let Some((_, commit)) = edit else { return };
@@ -104,7 +120,9 @@ pub(crate) fn on_step(world: &World, step @ Step { before, after, .. }: &Step) {
         Withdraws::Duplicates => "merges of objects",
     };
     world.trace.count(what, 1);
-    if has_used_id(&history, &parcel, before.version()) {
+    if has_used_id(&history, &parcel, before.version())
+        || has_withdrawn_id(&history, &parcel, before.version())
+    {
         world.trace.violate(Promise::Objects, format_args!("{} seeded an id in use", parcel.key));
     }
 }
