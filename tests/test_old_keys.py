@@ -11,6 +11,7 @@ import pytest
 
 import skyweave
 from tests.backup.commands import CONFLICT, refusal, run, wait_for
+from tests.embedded.snapshots import snapshot
 from tests.local_cluster import BINARY, Cluster
 from tests.skies import crowds
 
@@ -104,7 +105,7 @@ def test_a_file_whose_record_is_filed_is_still_not_ingested_twice(tmp_path):
 def test_a_copy_that_differs_only_in_filed_batches_does_not_replace_a_back_up(tmp_path):
     with skyweave.open(tmp_path / "store") as sky:
         sky.ingest("stars", VISITS[0])
-    copy = shutil.copytree(tmp_path / "store", tmp_path / "copy")
+    copy = snapshot(tmp_path / "store", tmp_path / "copy")
     with skyweave.open(tmp_path / "store") as ours, skyweave.open(copy) as theirs:
         ours.ingest("stars", VISITS[1], key="second")
         theirs.ingest("stars", VISITS[2], key="second")

@@ -1,7 +1,6 @@
 """A sender that stays connected while an older back-up is restored, and whose batch is held up."""
 
 import math
-import shutil
 import subprocess
 import time
 from contextlib import ExitStack, closing, contextmanager
@@ -11,6 +10,7 @@ import pytest
 import skyweave
 from tests.audit.relay import Relay
 from tests.backup.commands import run
+from tests.embedded.snapshots import snapshot
 from tests.local_cluster import BINARY
 from tests.web.sites import serve
 
@@ -42,7 +42,7 @@ def restored_behind_a_relay(folder, *, by_copying=False):
     with skyweave.open(old) as sky:
         sky.ingest("stars", STAR)
     if by_copying:
-        shutil.copytree(old, new)
+        snapshot(old, new)
     else:
         run(old, "backup", vault)
         run(new, "restore", vault)

@@ -81,6 +81,7 @@ def test_its_place_takes_another_back_up(earlier, expected):
 def test_its_packs_are_rewritten_so_that_they_say_whose_they_are(earlier):
     segments = earlier / "store" / "segments"
     shutil.copytree(segments, earlier / "before")
+    run(earlier / "store", "upgrade", "finish")
     skyweave.open(earlier / "store").close()
     formats = [
         {pack.read_bytes()[-2] for pack in folder.glob("*.pack")}

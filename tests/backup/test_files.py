@@ -23,6 +23,7 @@ from tests.backup.commands import (
     wait_for,
 )
 from tests.backup.late_sender import admin_token
+from tests.embedded.snapshots import snapshot
 from tests.local_cluster import BINARY
 from tests.skies import crowds, rows_of, with_value
 from tests.web.sites import serve
@@ -213,7 +214,7 @@ def test_a_copy_is_told_apart_though_the_other_has_forgotten_all_it_did_since(
 
 def part_ways_in_a_catalog_that_expires(store, copy):
     """The store comes to version 3 and forgets its batch. The copy comes to version 2."""
-    shutil.copytree(store, copy)
+    snapshot(store, copy)
     with skyweave.open(store) as ours, skyweave.open(copy) as theirs:
         ours.ingest("night", crowds(2))
         ours.expire(ours.drop("night"))
@@ -366,7 +367,7 @@ def add_a_star(sky, column, key="star"):
     ids=["retraction", "batch", "catalog", "column"],
 )
 def test_a_restore_is_no_repeat_of_a_twin_that_differs_in_one_thing(steps, store, tmp_path):
-    shutil.copytree(store, tmp_path / "twin")
+    snapshot(store, tmp_path / "twin")
     for step, name in zip(steps, ["store", "twin"], strict=True):
         with skyweave.open(tmp_path / name) as sky:
             step(sky)

@@ -7,6 +7,7 @@ from astropy.table import Table
 
 import skyweave
 from tests.backup.commands import CONFLICT, INVALID, NOT_FOUND, refusal, run
+from tests.embedded.snapshots import snapshot
 from tests.embedded.test_wrong_ledger import as_of_an_earlier_build
 from tests.web.sites import serve
 
@@ -29,12 +30,12 @@ STEPS = {
 
 
 @pytest.fixture
-def twins(tmp_path):
+def twins(tmp_path, request):
     with skyweave.open(tmp_path / "store") as sky:
         sky.ingest("stars", STARS)
         for way in 0, 1:
             sky.search("stars", where=f"id = {way + 1}").save(f"try{way}")
-    shutil.copytree(tmp_path / "store", tmp_path / "twin")
+    getattr(request, "param", snapshot)(tmp_path / "store", tmp_path / "twin")
     return tmp_path / "store", tmp_path / "twin"
 
 
@@ -48,6 +49,7 @@ def test_a_place_refuses_a_twin(twins, tmp_path, step):
     run(twins[0], "backup", tmp_path / "vault")
 
 
+@pytest.mark.parametrize("twins", [snapshot, shutil.copytree], indirect=True)
 @pytest.mark.parametrize("is_all_dropped", [True, False])
 def test_so_does_a_place_whose_back_up_has_no_mark(twins, tmp_path, is_all_dropped):
     for way, store in enumerate(twins):

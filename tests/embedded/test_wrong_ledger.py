@@ -11,6 +11,7 @@ import pyarrow as pa
 import pytest
 
 import skyweave
+from tests.embedded.snapshots import snapshot
 from tests.skies import all_sky, rows_of
 
 STAR = {"id": [1], "ra": [10.0], "dec": [20.0]}
@@ -128,7 +129,7 @@ def parted(tmp_path):
     with skyweave.open(ours) as sky:
         for key in "abcde":
             sky.ingest("stars", STAR, key=key)
-        shutil.copytree(ours, copy)
+        snapshot(ours, copy)
         sky.ingest("stars", STAR, key="later")
     return ours, copy
 
@@ -403,7 +404,7 @@ def fold_twice(store):
 def test_such_a_copy_is_refused_though_it_ends_in_the_same_entry(tmp_path, is_whole_folder):
     ours, copy = tmp_path / "ours", tmp_path / "copy"
     fill(ours, 1)
-    shutil.copytree(ours, copy)
+    snapshot(ours, copy)
     for seed, store in enumerate([ours, copy]):
         with skyweave.open(store) as sky:
             sky.ingest("stars", all_sky(seed, 5))

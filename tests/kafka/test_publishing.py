@@ -3,7 +3,6 @@
 import datetime
 import json
 import math
-import shutil
 import signal
 import subprocess
 from types import SimpleNamespace
@@ -14,6 +13,7 @@ import pytest
 import skyweave
 from skyweave.kafka.as_json import objects_of
 from skyweave.kafka.enriching import enriched
+from tests.embedded.snapshots import snapshot
 from tests.kafka.mocks import PATIENCE_SECONDS, PRODUCE, UNKNOWN_SERVER_ERROR, UNKNOWN_TOPIC
 from tests.kafka.test_consuming import restored
 from tests.local_cluster import BINARY
@@ -108,7 +108,7 @@ def test_nothing_is_skipped_when_an_older_copy_gives_a_retractions_version_again
     (rows := site.folder / "first.csv").write_text("id,ra,dec\n1,1.0,5.0\n")
     line = [BINARY, "ingest", "alerts", rows, "--key", "first", "--store", site.store["store"]]
     subprocess.run(line, check=True)
-    copy = shutil.copytree(site.store["store"], site.folder / "copy")
+    copy = snapshot(site.store["store"], site.folder / "copy")
     with skyweave.open(site.store["store"]) as sky:
         lost = sky.retract("alerts", "first")
     with site.running("publish", removals_topic="gone") as process:

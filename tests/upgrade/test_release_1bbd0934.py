@@ -133,6 +133,20 @@ def test_its_batches_have_no_time_and_count_as_stored_at_the_upgrade(told, tmp_p
         eventually(lambda: sky.search("sources").count() == 0)
 
 
+def test_reading_its_store_converts_nothing_and_gives_a_time_the_same_answer(told, tmp_path):
+    store, opened = tmp_path / "store", None
+    before = formats_in(store)
+    for _ in range(2):
+        with skyweave.open(store) as sky:
+            opened = opened or datetime.now(timezone.utc)
+            version = sky.search("sources").version
+            assert sky.search("sources", at=opened).version == version
+    assert formats_in(store) == before
+    with skyweave.open(store) as sky:
+        sky.retain("sources", days=1)
+        assert sky.search("sources", at=opened).version == version
+
+
 def test_its_back_up(told, tmp_path):
     told, night = told["store"], night_of(told["store"], told["store"]["backed up"])
     run(tmp_path / "copy", "restore", tmp_path / "vault")

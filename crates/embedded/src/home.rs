@@ -2,6 +2,7 @@
 //!
 //! Such a copy has the same contents as its original, and would ruin it by tidying. So the segments
 //! remember their *home*: the path of their store, and which two folders held its ledger and them.
+//! That also shows when a whole store has been copied.
 
 use std::ffi::OsStr;
 use std::io::{ErrorKind, Write};
@@ -18,6 +19,8 @@ use super::{LEDGER_FILE, SEGMENTS_FOLDER, unreadable};
 const HOME_FILE: &str = "segments/home";
 /// This shows that a home which is absent was deleted on purpose. Earlier releases made neither file.
 const CONSENT_FILE: &str = "segments/home.known";
+/// This shows that the store has not been changed since it was copied.
+const COPY_FILE: &str = "segments/copied";
 const PARTS: [&str; 2] = [SEGMENTS_FOLDER, LEDGER_FILE];
 
 /// What a folder may do to the store that it leads to.
@@ -62,17 +65,31 @@ impl Home {
 
     /// To fail is no error, for a store on a full disk must still be able to make room.
     fn remember(&self) {
-        if Self::remembered_in(&self.path).is_ok_and(|home| home.as_ref() == Some(self)) {
-            return;
-        }
+        let is_known =
+            Self::remembered_in(&self.path).is_ok_and(|home| home.as_ref() == Some(self));
+        let is_new_copy = self.looks_copied() && !self.path.join(COPY_FILE).exists();
         let [segments, ledger] = &self.folders;
         let bytes = [segments, ledger, self.path.as_os_str().as_bytes()].join(&b'\n');
         let ledger = self.path.join(LEDGER_FILE);
         let write =
             |name, bytes| replace(&self.path.join(name), &ledger, |file| file.write_all(bytes));
-        if let Err(cause) = write(HOME_FILE, &bytes[..]).and_then(|()| write(CONSENT_FILE, &[])) {
+        let home = [(HOME_FILE, &bytes[..]), (CONSENT_FILE, &[])].into_iter().filter(|_| !is_known);
+        let mut files = is_new_copy.then_some((COPY_FILE, &[][..])).into_iter().chain(home);
+        if let Err(cause) = files.try_for_each(|(name, bytes)| write(name, bytes)) {
             tracing::warn!(%cause, "cannot note where the store is");
         }
+    }
+
+    /// Whether the store is in other folders than it remembers, or a copy has been put back into the same ones, as
+    /// `rsync -a --delete` does. The note of its last entry was then made later than it says that it was written.
+    fn looks_copied(&self) -> bool {
+        let is_copied = |note: std::fs::DirEntry| {
+            let times = note.metadata().and_then(|file| Ok((file.created()?, file.modified()?)));
+            times.is_ok_and(|(born, written)| born > written + Duration::from_millis(1))
+        };
+        let notes = self.path.join("segments/last-entry").read_dir();
+        matches!(Self::remembered_in(&self.path), Ok(Some(home)) if home.folders != self.folders)
+            || notes.is_ok_and(|notes| notes.flatten().any(is_copied))
     }
 
     /// Whether its own part was made after the last entry reached the part that it links to. That entry
@@ -123,6 +140,17 @@ pub(super) fn enter(folder: &Path) -> Result<Standing> {
         own.remember();
     }
     Ok(standing)
+}
+
+/// Whether the store in `folder` is a copy that has not been changed since it was copied.
+pub(super) fn is_copy(folder: &Path) -> bool {
+    Home::at(folder).is_ok_and(|own| own.looks_copied()) || folder.join(COPY_FILE).exists()
+}
+
+/// Notes that it has been changed. If this fails, it only leaps once more.
+pub(super) fn stop_being_a_copy(folder: &Path) {
+    Home::at(folder).iter().for_each(Home::remember);
+    let _ = std::fs::remove_file(folder.join(COPY_FILE));
 }
 
 /// Makes a `folder` that is about to be written to the home of its segments, unless it may not be.

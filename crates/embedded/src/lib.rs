@@ -4,6 +4,7 @@
 //! Unless it is served, nothing runs in the background: a batch now and then waits for a flush and for merges, and
 //! garbage is deleted by whichever process writes to the store, or opens it alone.
 
+mod clock;
 mod closing;
 mod collector;
 mod home;
@@ -13,6 +14,7 @@ mod old_packs;
 mod presence;
 mod purged;
 mod store_lock;
+mod surroundings;
 mod tidying;
 mod unclaimed;
 
@@ -34,10 +36,12 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
+use self::clock::Clock;
 use self::collector::Collector;
 use self::home::Standing;
 use self::ledger_check::LedgerCheck;
 pub use self::store_lock::StoreLock;
+use self::surroundings::Local;
 use self::tidying::Tidying;
 
 const NODE: &str = "embedded";
@@ -166,7 +170,8 @@ async fn open(
     let only = node.clone();
     let connect: Connect = Arc::new(move |_| Ok(only.clone()));
     let is_doubted = is_alone && !recognise(&folder, &log, &store, connect.clone()).await?;
-    let ledger = UpgradingLog::ledger(log.clone());
+    let upgrading = Arc::new(UpgradingLog::new(log.clone()));
+    let ledger = Ledger::new(upgrading.clone());
     let state = read_if_own(&ledger, &store, &folder).await?;
     let (its_store, its_state) = (store.clone(), state.clone());
     let found =
@@ -175,10 +180,15 @@ async fn open(
     if is_home {
         on_disk(&folder, move |folder| unclaimed::set_aside(folder, &strays, access)).await?;
     }
+    let (its_store, its_state) = (store.clone(), state.clone());
+    let is_half_copied = move |folder: &Path| {
+        Ok(home::is_copy(folder) && unclaimed::may_be_half_copied(folder, &its_store, &its_state))
+    };
     let tidies = is_alone
         && is_home
         && matches!(purpose, Purpose::Use | Purpose::Serve)
         && state.cluster.is_some()
+        && !on_disk(&folder, is_half_copied).await?
         && !on_disk(&folder.join(LEDGER_FILE), |path| Ok(hard_links::would_change_hands(path)))
             .await?;
 
@@ -200,16 +210,27 @@ async fn open(
     let opening = on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?;
     let shown_in = Arc::downgrade(&lock);
     let ledger_check = Arc::new(LedgerCheck::new(log.clone()));
-    gateway.embed(opening, move |epoch, is_held| {
+    let (its_lock, its_state) = (shown_in.clone(), state.clone());
+    let look_around = move |folder: &Path| {
+        let clock = Clock::new((!is_temporary).then(|| folder.to_owned()));
+        Ok(Arc::new(Local::new(folder.to_owned(), clock, its_lock, &its_state)))
+    };
+    gateway.embed(opening, on_disk(&folder, look_around).await?, move |epoch, is_held| {
         if let Some(lock) = shown_in.upgrade() {
             lock.show_lease(epoch, is_held);
         }
     });
     if is_alone {
-        if tidies
-            && let Err(error) =
-                tidy(&folder, &gateway, store.clone(), log.clone(), lock.clone()).await
-        {
+        let tidied = match (tidies, upgrading.is_upgraded()) {
+            (false, _) => Ok(()),
+            (true, true) => tidy(&folder, &gateway, store.clone(), log.clone(), lock.clone()).await,
+            // To tidy it would shut out the earlier release, whose programs may still be using it.
+            (true, false) => {
+                let (store, log, state) = (store.clone(), log.clone(), state.clone());
+                on_disk(&folder, move |_| confirm_ledger(&store, &log, &state)).await
+            }
+        };
+        if let Err(error) = tidied {
             tracing::warn!(%error, "cannot tidy the store");
         }
         if let Err(error) = note_digest_if_old(&folder, &log, state, access).await {
@@ -496,6 +517,13 @@ fn sweep(
     (fence, purged): (Epoch, Version),
     abandoned: &CancellationToken,
 ) -> Result<()> {
+    // An earlier ledger needs what is about to go, so none may ever be accepted again.
+    confirm_ledger(store, log, state)?;
+    store.sweep_with_rests([fence; 2], kept, purged.0, |_| !abandoned.is_cancelled()).map(drop)
+}
+
+/// Has the segments remember that they belong to this `log`, which has reached `state`.
+fn confirm_ledger(store: &Store, log: &EmbeddedLog, state: &State) -> Result<()> {
     // A ledger that names what is not here may be that of a copy of this store, which has since gone
     // its own way. It would then take for garbage all that this one has been given.
     if let Some(segment) = first_missing(store, state) {
@@ -503,10 +531,8 @@ fn sweep(
             "segment {segment} is missing or damaged, so nothing is deleted"
         )));
     }
-    // An earlier ledger needs what is about to go, so none may ever be accepted again.
     log.confirm_to_store()?;
-    store.keep_position(state.position.0)?;
-    store.sweep_with_rests([fence; 2], kept, purged.0, |_| !abandoned.is_cancelled()).map(drop)
+    store.keep_position(state.position.0)
 }
 
 fn live_in(state: &State) -> BTreeSet<SegmentId> {

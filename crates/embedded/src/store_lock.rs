@@ -20,6 +20,9 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
 /// The byte of `lock.users` that a collector locks. It is beyond every epoch.
 const COLLECTING_BYTE: u64 = 1 << 62;
 
+/// The byte that users share while they commit.
+const COMMITTING_BYTE: u64 = COLLECTING_BYTE + 1;
+
 /// Says that an embedded store is in use, until the process that opened it drops this.
 ///
 /// The folder of segments is locked, because it cannot be deleted without the rows. So is a file,
@@ -66,11 +69,26 @@ impl StoreLock {
     /// Tells the other users whether this one has work that began in `epoch`. If that fails, the
     /// work may lose its lease, and would then say so.
     pub(crate) fn show_lease(&self, epoch: Epoch, is_held: bool) {
+        self.show(epoch.0, is_held);
+    }
+
+    /// Tells them whether this one has any commit under way.
+    pub(crate) fn show_commits(&self, has_any: bool) {
+        self.show(COMMITTING_BYTE, has_any);
+    }
+
+    /// Whether another user has.
+    pub(crate) fn is_another_committing(&self) -> bool {
+        self.showing_leases()
+            .any(|(_, file)| byte_locks::is_locked(file, COMMITTING_BYTE).unwrap_or(false))
+    }
+
+    fn show(&self, byte: u64, is_held: bool) {
         for (_, file) in self.showing_leases() {
             if is_held {
-                let _ = byte_locks::try_lock(file, epoch.0, false);
+                let _ = byte_locks::try_lock(file, byte, false);
             } else if self.process == std::process::id() {
-                let _ = byte_locks::unlock(file, epoch.0, 1);
+                let _ = byte_locks::unlock(file, byte, 1);
             }
         }
     }

@@ -133,6 +133,7 @@ impl Host for Tidying {
         let fault = self.ledger_check.run().await.err();
         let mut health = self.assess(gateway).await?;
         health.faulty_disks.extend(fault.map(|error| format!("ledger: {error}")));
+        health.faulty_disks.extend(self.keeper.retention_faults().await);
         Ok(health)
     }
 }

@@ -4,13 +4,14 @@
 //! ledger of an older copy lacks look just like those of an ingest that was killed.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::State;
 use skyweave_store::{Access, Store};
 
-use super::{SEGMENTS_FOLDER, kept_by, old_packs};
+use super::{LEDGER_FILE, SEGMENTS_FOLDER, first_missing, kept_by, old_packs};
 
 const FOLDER: &str = "unclaimed";
 
@@ -27,6 +28,15 @@ pub(super) fn find(store: &Store, state: &State, is_doubted: bool) -> Vec<String
     let wrong = old_packs::with_other_rows(store, state);
     files.retain(|file| !known.contains(&file.span.start().staging) || wrong.contains(&file.name));
     files.into_iter().map(|file| file.name).collect()
+}
+
+/// Whether a copy may be in the midst of a refresh: it lacks a file that its ledger names, or has got one since its
+/// ledger last changed that the ledger does not name. To tidy it would delete what the next ledger needs.
+pub(super) fn may_be_half_copied(folder: &Path, store: &Store, state: &State) -> bool {
+    let arrival = |path: &Path| path.metadata().ok().map(|file| (file.ctime(), file.ctime_nsec()));
+    let (ledger, segments) = (arrival(&folder.join(LEDGER_FILE)), folder.join(SEGMENTS_FOLDER));
+    let is_later = |name: &String| arrival(&segments.join(name)) > ledger;
+    first_missing(store, state).is_some() || find(store, state, true).iter().any(is_later)
 }
 
 /// Moves those `files` to where no sweep looks, unless they have gone already.

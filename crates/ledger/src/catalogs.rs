@@ -336,11 +336,12 @@ impl Catalogs {
         Contents { origin, horizon, catalogs, last_dropped, quotas, revoked_tokens, timeline }
     }
 
-    /// What takes the place of these, which are empty.
+    /// What takes the place of these, which have nothing but revoked tokens.
     pub(crate) fn restored(
         &self,
         Contents { origin, catalogs, last_dropped, quotas, revoked_tokens, timeline, .. }: Contents,
         leaps: Leaps,
+        level: Level,
     ) -> Self {
         let by_creation = by_creation(catalogs);
         Self {
@@ -348,9 +349,9 @@ impl Catalogs {
             by_creation,
             last_dropped,
             quotas,
-            revoked_tokens,
+            revoked_tokens: revoked_tokens.union(self.revoked_tokens.clone()),
             leaps,
-            timeline: timeline.restored(origin.version, &self.timeline),
+            timeline: timeline.restored(origin.version, &self.timeline, level),
             ..Self::default()
         }
     }

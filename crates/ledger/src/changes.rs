@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 
-use crate::{Author, Grant, Lookup, Position, State, TokenId, Version};
+use crate::{Author, Grant, Level, Lookup, Position, State, TokenId, Version};
 
 /// A change that brings no rows. Making one twice is the same as making it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +140,13 @@ impl State {
             Change::Rename(name, new) => return self.catalogs.rename(&name, new, as_of),
             Change::Quota(user, bytes) => return self.catalogs.set_quota(user, bytes, as_of),
             Change::Retain(catalog, span) => return self.catalogs.retain(&catalog, span, as_of),
+            // A store that is still to get a back-up must stay without a version.
+            Change::Revoke(token)
+                if self.version() == Version(0) && self.level >= Level::SECOND =>
+            {
+                self.catalogs.revoked_tokens.insert(token);
+                return Ok(self.version());
+            }
             Change::Revoke(token) => return Ok(self.catalogs.revoke(token)),
         };
         self.retire(freed);

@@ -13,7 +13,7 @@ use crate::key_files::Filing;
 use crate::{
     Aged, Beat, Change, ChangeRequest, Contents, Doubt, Holders, Leaps, Level, Member, News,
     NodeId, Nodes, OwnerId, Position, Publish, Queueing, Reservation, Segment, SegmentKey, Term,
-    Version,
+    Time, Version,
 };
 
 /// Something that is proposed.
@@ -74,9 +74,26 @@ pub enum Entry {
     Tick,
     /// Keeps some ids of a catalog free for a withdrawal, or ends that.
     Reserve(Reservation),
+    /// Has the copy of an embedded store go on from far higher numbers, as a restored one does.
+    Leap {
+        /// When the copy was first changed.
+        time: Time,
+        /// A random number, which decides instead if that time is not credible.
+        chance: u64,
+    },
 }
 
 impl Entry {
+    /// Whether it may make a version.
+    pub fn may_make_a_version(&self) -> bool {
+        match self {
+            Self::Change(ChangeRequest { change, .. }) => {
+                !matches!(change, Change::Expire(_) | Change::Drain(_) | Change::Serve(_))
+            }
+            _ => matches!(self, Self::Publish(_) | Self::Lapse(_) | Self::Restore { .. }),
+        }
+    }
+
     /// The entry that names the cluster.
     pub fn found(cluster: ClusterId) -> Self {
         Self::Nodes(News { cluster: Some(cluster), level: Some(Level::own()), ..News::default() })

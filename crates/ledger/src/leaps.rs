@@ -3,6 +3,7 @@
 //! A store goes on after its back-up, and people keep those versions' numbers: in a paper, or as the
 //! place of a consumer. A restored store cannot know how many there were. So its new versions go on
 //! from the time of the restore in microseconds, which rises far faster than any store's versions do.
+//! A copy of an embedded store leaps in the same way, when it is first changed.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
-use crate::Version;
+use crate::{Catalogs, Time, Version};
 
 /// Counted from the start of 2020, a version has 15 digits until 2051, and even a spreadsheet keeps it.
 const START_OF_2020: Duration = Duration::from_secs(1_577_836_800);
@@ -57,6 +58,13 @@ impl Leaps {
         self.0.values().copied().max().unwrap_or_default()
     }
 
+    /// The place of `version` among all that the store has made, which is its number less those leapt over.
+    pub fn place_of(&self, version: Version) -> u64 {
+        let leapt =
+            |(from, landing): (&Version, &Version)| version.min(*landing).0.saturating_sub(from.0);
+        version.0.saturating_sub(self.0.iter().map(leapt).sum())
+    }
+
     /// Refuses a `version` that has been leapt over.
     pub fn check_not_lost(&self, version: Version) -> Result<()> {
         let gap = self.0.range(..version).next_back().filter(|(_, landing)| version < **landing);
@@ -80,6 +88,15 @@ impl Leaps {
     }
 }
 
+impl Catalogs {
+    /// Has these, which are a copy, go on from a number that their original cannot have reached by `now`.
+    pub(crate) fn leap(&mut self, now: Time, chance: u64) {
+        let unix_time = now.since(Time::default());
+        self.leaps = self.leaps.clone().with_restore(self.version, unix_time, chance);
+        self.timeline.leap(now);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -95,6 +112,15 @@ mod tests {
         let firsts = [2026, 2027, 2150]
             .map(|year| first_after_restore(&Leaps::default(), Version(7), year, 0).0);
         assert!(firsts.is_sorted() && firsts[0] > 1 << 40 && firsts[2] < 1 << 52);
+    }
+
+    #[test]
+    fn the_versions_on_both_sides_of_a_leap_are_neighbours() {
+        let once = Leaps::default().with_restore(Version(7), YEAR * 60, 0);
+        let eighth = once.after(Version(7));
+        let twice = once.with_restore(eighth, YEAR * 61, 0);
+        let places = [Version(3), Version(7), eighth, twice.after(eighth)];
+        assert_eq!(places.map(|version| twice.place_of(version)), [3, 7, 8, 9]);
     }
 
     #[test]

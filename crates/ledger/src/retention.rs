@@ -10,7 +10,7 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
-use crate::{Catalog, Catalogs, Level, OwnerId, PackedMap, Record, Version};
+use crate::{Catalog, Catalogs, Leaps, Level, OwnerId, PackedMap, Record, Version};
 
 /// For how long a catalog keeps its batches, and which of them that has retracted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -171,6 +171,11 @@ impl Catalog {
     pub(crate) fn has_retracted_between(&self, then: Version, now: Version) -> bool {
         self.retracted_after(then).next().is_some_and(|(at, _)| at <= now)
             || self.retention.first_after(then).is_some_and(|lapse| lapse.at <= now)
+    }
+
+    /// Whether it has had a batch or been given a retention since the last restore, if there has been one.
+    pub fn is_used_since(&self, leaps: &Leaps) -> bool {
+        self.totals().last.max(self.retention.changed) > leaps.last_landing()
     }
 
     fn lapse(&mut self, aged: &Aged, at: Version, level: Level) {

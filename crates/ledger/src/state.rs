@@ -175,6 +175,9 @@ impl State {
 
     /// Takes in the `stamp` of the entry that is about to be applied.
     pub fn hear_time(&mut self, stamp: Stamp) {
+        if self.level >= Level::SECOND {
+            self.catalogs.timeline.note_setback(stamp);
+        }
         self.catalogs.timeline.hear(stamp, self.catalogs.version);
     }
 
@@ -212,6 +215,7 @@ impl State {
             Entry::Raise(level) => self.level = self.level.max(level),
             Entry::Lapse(aged) => self.catalogs.retract_aged(&aged, self.level)?,
             Entry::Tick => {}
+            Entry::Leap { time, chance } => self.catalogs.leap(time, chance),
             Entry::Nodes(news) => self.hear(news),
             Entry::Place(cells) => self.place(cells),
             Entry::Publish(entry) => return self.publish(&entry),
@@ -278,7 +282,7 @@ impl State {
             cut.for_each(|segment| self.tiling.refine_to(segment.cell));
             self.calendar.horizon = contents.horizon;
             self.restored_from = Some(origin);
-            self.catalogs = self.catalogs.restored(contents, leaps);
+            self.catalogs = self.catalogs.restored(contents, leaps, self.level);
         }
         Ok(origin.version)
     }

@@ -4,6 +4,7 @@
 //! time that any entry has had. No verdict depends on these times.
 
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -13,7 +14,10 @@ use arrow::temporal_conversions::timestamp_us_to_datetime;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
-use crate::{Numbers, PackedMap, Version};
+use crate::{Level, Numbers, PackedMap, Version};
+
+/// An entry of an embedded store may wait for the ledger's lock, but never for so long.
+const LONGEST_DELAY: Duration = Duration::from_mins(2);
 
 /// So many microseconds after the start of 1970, in UTC.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,6 +28,12 @@ impl Time {
     #[must_use]
     pub fn plus(self, span: Duration) -> Self {
         Self(self.0.saturating_add(span.as_micros().try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// The time that is `span` earlier, or else the start of 1970.
+    #[must_use]
+    pub fn minus(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(span.as_micros().try_into().unwrap_or(u64::MAX)))
     }
 
     /// How long after `earlier` this is, or zero if it is not.
@@ -74,6 +84,7 @@ pub struct Stamp {
     /// When the entry was proposed.
     pub time: Time,
     /// If the ledger has had no stamp yet, what it holds counts as stored then, and not at `time`.
+    /// Only an embedded store gives this.
     pub opened: Option<Time>,
 }
 
@@ -88,6 +99,12 @@ pub struct Timeline {
     began: Option<(Time, Version)>,
     /// The later versions that brought no batch, until they expire.
     others: PackedMap<Time, Version>,
+    /// The times between each back-up or copy and its restore. The store that was lost may have made versions in them.
+    #[serde(default)]
+    lost: Vec<Range<Time>>,
+    /// The times over which an embedded store's clock has gone back. Some versions that were made in them have later times.
+    #[serde(default)]
+    repeated: Vec<Range<Time>>,
 }
 
 impl Timeline {
@@ -112,15 +129,58 @@ impl Timeline {
         self.others.get_prev(&time).or(first).map(|(_, version)| version)
     }
 
-    pub(crate) fn hear(&mut self, Stamp { time, opened }: Stamp, latest: Version) {
+    /// When the store was last restored, or went on from a copy.
+    pub fn last_restore(&self) -> Option<Time> {
+        self.lost.last().map(|lost| lost.end)
+    }
+
+    /// The stretch of times around `time` of which a restore has lost the versions, if there is one.
+    pub fn lost_around(&self, time: Time) -> Option<&Range<Time>> {
+        self.lost.iter().find(|lost| lost.contains(&time))
+    }
+
+    /// The stretch of times around `time` over which the clock has gone back, if there is one.
+    pub fn repeated_around(&self, time: Time) -> Option<&Range<Time>> {
+        self.repeated.iter().find(|repeated| repeated.contains(&time))
+    }
+
+    /// Notes that no further version will be earlier than `time`.
+    pub fn reach(&mut self, time: Time) {
         self.heard = self.heard.max(time);
+    }
+
+    pub(crate) fn hear(&mut self, Stamp { time, opened }: Stamp, latest: Version) {
+        self.reach(time);
         self.began.get_or_insert((opened.unwrap_or(time).min(time), latest));
     }
 
-    /// This, which a back-up of `version` had, in a ledger that had come as far as `here`.
-    pub(crate) fn restored(mut self, version: Version, here: &Self) -> Self {
+    /// Notes if the `stamp` of an embedded store shows that its clock has gone back. Nothing tells whether it is
+    /// wrong now or was wrong before, unless it says a time from before the store began.
+    pub(crate) fn note_setback(&mut self, Stamp { time, opened }: Stamp) {
+        let is_credible = opened.is_some() && self.began().is_some_and(|began| began <= time);
+        if is_credible && time.plus(LONGEST_DELAY) < self.heard {
+            let mut start = time;
+            while let Some(overlapping) = self.repeated.pop_if(|last| time <= last.end) {
+                start = start.min(overlapping.start);
+            }
+            self.repeated.push(start..self.heard);
+        }
+    }
+
+    /// Notes that the store is a copy, which goes on from its latest version at this time.
+    pub(crate) fn leap(&mut self, now: Time) {
+        let copied = self.began().unwrap_or(now).max(self.latest);
+        self.lost.push(Time(copied.0.saturating_add(1))..now);
+    }
+
+    /// This, which a back-up of `version` had, in a ledger of `level` that had come as far as `here`.
+    pub(crate) fn restored(mut self, version: Version, here: &Self, level: Level) -> Self {
         if here.began.is_some() {
+            self.lost.extend(self.next().map(|first| first..here.heard));
             self.hear(Stamp { time: here.heard, opened: None }, version);
+        }
+        if level < Level::SECOND {
+            (self.lost, self.repeated) = Default::default();
         }
         self
     }

@@ -35,6 +35,9 @@ pub const SEEDS_WITH_OVERTAKING: Range<u64> = 498_000..SEEDS_SHORT_OF_RACKS.star
 /// In these, catalogs keep their batches for some seconds only.
 pub const SEEDS_WITH_RETENTION: Range<u64> = 480_000..490_000;
 
+/// In these too. All the clocks of one rack are wrong, its gateway's included, and that rack is often cut off.
+pub const SEEDS_WITH_A_WRONG_RACK: Range<u64> = 490_000..495_000;
+
 /// With these seeds, a cluster has fewer than five racks, and nobody has accepted that.
 pub const SEEDS_SHORT_OF_RACKS: Range<u64> = 499_000..SEEDS_WITH_OBJECTS.start;
 

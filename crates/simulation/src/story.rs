@@ -102,6 +102,9 @@ impl Story {
                 let edit = |client: Arc<Client>| async move { client.edit_objects().await };
                 dice.pick(&self.clients).begin(&mut self.cluster, edit);
             }
+            if world.has_wrong_rack && !faults.is_empty() && dice.one_in(25) {
+                self.cluster.cut_off_wrong_clocks(dice.within(8000..25_000));
+            }
             if !faults.is_empty() && dice.one_in(calls_per_fault) {
                 // A call takes some tens of milliseconds, so this strikes in the midst of one.
                 self.pass(dice.within(0..50));

@@ -104,7 +104,11 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
             tracing::debug!("{decision:?}");
             on_decision(world, decision, before, after);
         }
-        Entry::Place(_) | Entry::Raise(_) | Entry::Restore { .. } | Entry::Waits(_) => {}
+        Entry::Place(_)
+        | Entry::Raise(_)
+        | Entry::Leap { .. }
+        | Entry::Restore { .. }
+        | Entry::Waits(_) => {}
     }
 }
 

@@ -17,9 +17,9 @@ use crate::ledger::Machine;
 use crate::network::Network;
 use crate::requests::Requests;
 use crate::setup::{
-    FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
-    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_SURVEYS, SEEDS_WITH_TURNS,
-    SEEDS_WITH_WITHDRAWALS, Scenario, Setup,
+    FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_A_WRONG_RACK,
+    SEEDS_WITH_OBJECTS, SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_SURVEYS,
+    SEEDS_WITH_TURNS, SEEDS_WITH_WITHDRAWALS, Scenario, Setup,
 };
 use crate::trace::Trace;
 use crate::{Bug, Night};
@@ -36,6 +36,8 @@ pub(crate) struct World {
     pub(crate) has_retention: bool,
     /// Whose clock is wrong, and whether it is ahead.
     pub(crate) wrong_clock: Option<(Host, bool)>,
+    /// Whether all the clocks in its rack are wrong with it, as if they were those of one machine.
+    pub(crate) has_wrong_rack: bool,
     /// Whether clients withdraw and upsert rows.
     pub(crate) has_withdrawals: bool,
     /// Whether the objects of "night" move, and clients change them.
@@ -95,6 +97,7 @@ impl World {
         }
         let of_objects = [Bug::TrustsOldObjects, Bug::ShowsObjectNumbers];
         let of_revisions = [Bug::KeepsReplaced, Bug::TrustsOldColumns];
+        let has_wrong_rack = SEEDS_WITH_A_WRONG_RACK.contains(&seed);
         let has_survey = SEEDS_WITH_SURVEYS.contains(&seed);
         Arc::new(Self {
             has_survey,
@@ -106,11 +109,14 @@ impl World {
                 || has_survey
                 || (SEEDS_WITH_WITHDRAWALS.contains(&seed) && seed.is_multiple_of(3))
                 || bug.is_some_and(|bug| of_objects.contains(&bug)),
+            has_wrong_rack,
             has_retention: SEEDS_WITH_RETENTION.contains(&seed)
+                || has_wrong_rack
                 || (SEEDS_WITH_WITHDRAWALS.contains(&seed) && seed % 5 == 1),
             wrong_clock: Some((
                 [Host::Gateway(0), Host::Gateway(1), Host::Node(0)][(seed % 3) as usize],
-                seed % 5 < 3,
+                // Fewer racks cannot outvote a slow one while another is silent.
+                seed % 5 < 3 || (has_wrong_rack && setup.racks < 5),
             )),
             has_late_handovers: true,
             has_overtaking: SEEDS_WITH_OVERTAKING.contains(&seed),
@@ -157,6 +163,7 @@ impl World {
             has_revisions: false,
             has_retention: false,
             wrong_clock: None,
+            has_wrong_rack: false,
             has_withdrawals: false,
             has_survey: false,
             has_objects: false,

@@ -7,9 +7,9 @@ use std::ops::Range;
 use std::process::Command;
 
 use skyweave_simulation::{
-    Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_OBJECTS,
-    SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_SURVEYS, SEEDS_WITH_TURNS,
-    SEEDS_WITH_WITHDRAWALS, reach, run, run_all, run_peak,
+    Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_SHORT_OF_RACKS,
+    SEEDS_WITH_A_WRONG_RACK, SEEDS_WITH_OBJECTS, SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION,
+    SEEDS_WITH_SURVEYS, SEEDS_WITH_TURNS, SEEDS_WITH_WITHDRAWALS, reach, run, run_all, run_peak,
 };
 
 #[global_allocator]
@@ -202,6 +202,13 @@ fn catalogs_that_keep_their_batches_for_seconds_keep_every_promise_too() {
     let reached = [("lapses", 20), ("lapses of filed batches", 10), ("times asked for", 30)];
     let first = SEEDS_WITH_RETENTION.start;
     assert_keep_promises_and_reach(first..first + 80, &reached);
+}
+
+#[test]
+fn no_batch_goes_early_though_a_rack_with_wrong_clocks_is_cut_off() {
+    let reached = [("lapses", 10), ("cuts of the wrong rack", 20)];
+    let first = SEEDS_WITH_A_WRONG_RACK.start;
+    assert_keep_promises_and_reach(first..first + 40, &reached);
 }
 
 #[test]

@@ -23,6 +23,12 @@ pub fn unlock(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
     call(file, libc::F_OFD_SETLK, libc::F_UNLCK as i16, offset, bytes).map(drop)
 }
 
+/// Whether another opening has locked the byte at `offset`.
+pub fn is_locked(file: &File, offset: u64) -> io::Result<bool> {
+    let found = call(file, libc::F_OFD_GETLK, libc::F_WRLCK as i16, offset, 1)?;
+    Ok(found.l_type != libc::F_UNLCK as i16)
+}
+
 /// The offset of the first byte that another opening has locked, or `end` if there is none before that.
 pub fn first_locked(file: &File, mut end: u64) -> io::Result<u64> {
     while end > 0 {

@@ -40,9 +40,19 @@ struct Known {
 impl UpgradingLog {
     /// The ledger of a `log` that this release or any earlier one has written.
     pub fn ledger(log: Arc<dyn Log>) -> Ledger {
+        Ledger::new(Arc::new(Self::new(log)))
+    }
+
+    /// The same as a log.
+    pub fn new(log: Arc<dyn Log>) -> Self {
         let (is_upgraded, upgrading) = Default::default();
         let known = Known { old_part_ends_by: AtomicU64::new(u64::MAX), is_upgraded, upgrading };
-        Ledger::new(Arc::new(Self { log, known: Arc::new(known) }))
+        Self { log, known: Arc::new(known) }
+    }
+
+    /// Whether it has been read, and found to need no upgrade.
+    pub fn is_upgraded(&self) -> bool {
+        self.known.is_upgraded.load(SeqCst)
     }
 
     async fn upgrade(&self) -> Result<()> {

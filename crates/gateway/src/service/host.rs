@@ -8,7 +8,7 @@ use skyweave_ledger::split_name;
 use skyweave_protocol::{Health, Ingest};
 use skyweave_store::Epoch;
 
-use crate::{Gateway, Keeper, Opening};
+use crate::{Gateway, Keeper, Opening, Surroundings};
 
 /// The store that a gateway is embedded in.
 #[async_trait]
@@ -26,8 +26,14 @@ pub trait Host: Send + Sync {
 impl Gateway {
     /// Makes this the gateway of an embedded store, which has been open since `opening`.
     /// `show_lease` tells the store's other users whether this one holds an epoch.
-    pub fn embed(&self, opening: Opening, show_lease: impl Fn(Epoch, bool) + Send + 'static) {
+    pub fn embed(
+        &self,
+        opening: Opening,
+        surroundings: Arc<dyn Surroundings>,
+        show_lease: impl Fn(Epoch, bool) + Send + 'static,
+    ) {
         self.view.belong_to(opening);
+        self.view.roster.embed_in(surroundings);
         self.view.roster.leases.show_by(show_lease);
     }
 

@@ -22,6 +22,11 @@ impl Keeper {
         self.view.roster.latest().await
     }
 
+    /// What keeps the store from retracting the batches that have come of age, such as a full disk.
+    pub async fn retention_faults(&self) -> Vec<String> {
+        self.view.retention_faults().await
+    }
+
     /// Whether a batch can be taken without any records being filed first.
     pub fn has_room_for_records(&self) -> bool {
         self.view.check_room_for_record().is_ok()

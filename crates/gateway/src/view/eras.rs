@@ -19,7 +19,6 @@ impl View {
     /// Makes this the gateway of an embedded store, which has been open since `opening`.
     pub(crate) fn belong_to(&self, opening: Opening) {
         self.opening.get_or_init(|| opening);
-        self.roster.clock.be_alone();
     }
 
     pub(crate) fn era(&self, state: &State) -> Option<Era> {

@@ -37,6 +37,7 @@ use tokio::time::Instant;
 pub use self::eras::Opening;
 use self::keys::Keys;
 use self::roster::Roster;
+pub use self::roster::Surroundings;
 use crate::Settings;
 
 /// No more segments than this wait in memory, however slow the caller is.
@@ -53,6 +54,8 @@ pub(crate) struct View {
     opening: OnceLock<Opening>,
     /// When that last looked for batches that have come of age. This is held meanwhile.
     last_retracted: Mutex<Option<(Instant, Time)>>,
+    /// Why the last look could not retract all of them.
+    retention_faults: parking_lot::Mutex<Vec<String>>,
 }
 
 impl View {
@@ -74,6 +77,7 @@ impl View {
             enrolled: OnceCell::new(),
             opening: OnceLock::new(),
             last_retracted: Mutex::default(),
+            retention_faults: Default::default(),
         }
     }
 

@@ -27,13 +27,18 @@ impl World {
 
     /// What the clock of `host` says.
     pub(crate) fn clock_of(&self, host: Host) -> Time {
-        match self.wrong_clock {
-            Some((wrong, true)) if wrong == host => self.true_time().plus(SKEW),
-            Some((wrong, false)) if wrong == host => {
-                Time(self.true_time().0 - SKEW.as_micros() as u64)
-            }
-            _ => self.true_time(),
+        match self.wrong_clock.filter(|_| self.has_wrong_clock(host)) {
+            Some((_, true)) => self.true_time().plus(SKEW),
+            Some((_, false)) => self.true_time().minus(SKEW),
+            None => self.true_time(),
         }
+    }
+
+    pub(crate) fn has_wrong_clock(&self, host: Host) -> bool {
+        self.wrong_clock.is_some_and(|(wrong, _)| {
+            wrong == host
+                || (self.has_wrong_rack && self.setup.rack(wrong) == self.setup.rack(host))
+        })
     }
 }
 

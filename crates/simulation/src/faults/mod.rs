@@ -221,6 +221,16 @@ impl Cluster {
         }
     }
 
+    /// Leaves the wrong clocks with nobody to ask but each other.
+    pub(crate) fn cut_off_wrong_clocks(&mut self, span_ms: u64) {
+        let servers = self.world.setup.servers().into_iter();
+        let (wrong, rest): (BTreeSet<_>, _) =
+            servers.partition(|&host| self.world.has_wrong_clock(host));
+        self.world.trace.note("cuts of the wrong rack", format_args!("for {span_ms} ms"));
+        self.cut(wrong.clone(), rest.clone(), span_ms);
+        self.cut(rest, wrong, span_ms);
+    }
+
     pub(crate) fn cut(&mut self, from: BTreeSet<Host>, to: BTreeSet<Host>, span_ms: u64) {
         self.trouble(Host::Member(0), span_ms);
         let now_ms = self.now_ms();

@@ -51,6 +51,7 @@ impl Gateway {
         self: Arc<Self>,
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
+        let complete_until = self.view.wait_for_commits().await?;
         let state = self.view.latest().await?;
         // Each back-up makes its own copies of the lists of segments, and of the latest records.
         let Some(reservation) = Reservation::unless_short(bytes_to_describe(&state)) else {
@@ -63,7 +64,8 @@ impl Gateway {
         // only loses its lease. What it asks for after that is either still there, or an error.
         let lease =
             LapsingLease::new(self.view.roster.lease(&state), self.view.settings.limits.idle);
-        let (contents, mark) = (state.contents()?, self.view.roster.ledger.last_mark().await?);
+        let (mut contents, mark) = (state.contents()?, self.view.roster.ledger.last_mark().await?);
+        complete_until.into_iter().for_each(|time| contents.timeline.reach(time));
         let leaps = state.catalogs.leaps.clone();
         let known: HashMap<_, _> = (contents.segments())
             .map(|(catalog, segment)| {

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use skyweave_error::Result;
-use skyweave_ledger::{Catalog, OwnerId, Segment, State, Version};
+use skyweave_ledger::{Catalog, Leaps, OwnerId, Segment, State, Version, Versions};
 use skyweave_sky::Cell;
 use skyweave_store::StagingId;
 use tokio::time::Instant;
@@ -158,14 +158,19 @@ impl Purging {
 fn lapsed_segments(state: &State, part: u64) -> ToPurge {
     let each = state.catalogs.kept().flat_map(|catalog| {
         let last = catalog.retention.lapsed_by(state.calendar.horizon).through;
-        let is_due = move |Segment { versions, .. }: &&Segment| {
-            let gone = (last.0 + 1).saturating_sub(versions.oldest.0);
-            gone.saturating_mul(part) > versions.newest.0 - versions.oldest.0
-        };
+        let leaps = &state.catalogs.leaps;
+        let is_due = move |segment: &&Segment| has_lost(part, segment.versions, last, leaps);
         let segments = catalog.segments.cut().take_while(move |_| last > Version(0));
         segments.filter(is_due).map(|segment| (segment.id, (catalog.id(), segment.cell)))
     });
     each.take(MOST_PENDING).collect()
+}
+
+/// Whether this `part` of `versions` is up to the `last` that has gone. Numbers that were leapt over do not count.
+fn has_lost(part: u64, versions: Versions, last: Version, leaps: &Leaps) -> bool {
+    let [last, oldest, newest] =
+        [last, versions.oldest, versions.newest].map(|of| leaps.place_of(of));
+    (last + 1).saturating_sub(oldest).saturating_mul(part) > newest - oldest
 }
 
 /// The segments that may have rows of a retracted `batch`, at home or in their margins.
@@ -188,4 +193,19 @@ fn remnants<'a>(catalog: &'a Catalog, batch: Version, footprint: &[Cell]) -> Vec
         found.extend(catalog.segments.tail_overlapping(home).filter(may_have));
     }
     found
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_segment_that_spans_a_restore_is_due_once_a_quarter_of_its_batches_have_gone() {
+        let leaps = Leaps::default().with_restore(Version(6), Duration::ZERO, 0);
+        let versions = Versions { oldest: Version(1), newest: Version(6 + (1 << 40) + 6) };
+        let is_due = |last| has_lost(LAPSED_PART, versions, Version(last), &leaps);
+        assert_eq!([2, 3].map(is_due), [false, true]);
+    }
 }

@@ -5,13 +5,14 @@ mod clock;
 mod doubts;
 mod roll;
 mod rounds;
+mod stamping;
 #[cfg(test)]
 mod tests;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::TryFutureExt;
@@ -29,6 +30,7 @@ use tokio::time::{Instant, sleep};
 
 use self::clock::Clock;
 pub(crate) use self::rounds::{NODES_PER_ROUND, ROUND};
+pub use self::stamping::Surroundings;
 use super::inventory::Inventory;
 use super::leases::{Lease, Leases};
 use super::listing::Listings;
@@ -56,6 +58,9 @@ pub(crate) struct Roster {
     /// What the nodes are to call this process, if it is a gateway.
     name: Option<String>,
     pub(crate) clock: Clock,
+    surroundings: OnceLock<Arc<dyn Surroundings>>,
+    /// This is held while a copy of an embedded store leaps.
+    leaping: tokio::sync::Mutex<()>,
     peers: Peers,
     /// The nodes to enter in the ledger when they first answer.
     founders: Vec<String>,
@@ -90,6 +95,8 @@ impl Roster {
             ledger: Arc::new(ledger),
             name: None,
             clock: Clock::default(),
+            surroundings: OnceLock::new(),
+            leaping: tokio::sync::Mutex::default(),
             peers,
             founders,
             leases,
@@ -218,9 +225,21 @@ impl Roster {
         (is_fresh && known.position >= *self.highest_position.lock()).then_some(known)
     }
 
+    /// Appends an entry. The first that may make a version turns a copy into a store of its own.
+    pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Outcome, State), WriteError> {
+        let copy =
+            self.surroundings().filter(|store| entry.may_make_a_version() && store.is_copy());
+        if let Some(store) = copy {
+            Box::pin(self.leap_if_copy(&**store)).await?;
+        }
+        let proposed = self.propose_if_witnessed(entry).await?;
+        copy.inspect(|store| store.stop_being_a_copy());
+        Ok(proposed)
+    }
+
     /// Appends an entry, unless the ledger has lost some, or may have. One more would hide that for
     /// good, for it could land beyond all that the nodes have seen.
-    pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Outcome, State), WriteError> {
+    async fn propose_if_witnessed(&self, entry: &Entry) -> Result<(Outcome, State), WriteError> {
         if self.is_out_of_touch() {
             self.latest().await.map_err(WriteError::Refused)?;
         }
@@ -240,8 +259,10 @@ impl Roster {
         if self.ledger.known().position < *self.highest_position.lock() {
             self.latest().await.map_err(WriteError::Refused)?;
         }
-        let (entry, stamp, silence) = (entry.clone(), self.clock.stamp(), self.silence());
+        let (stamp, shown) = self.stamp(entry).map_err(WriteError::Refused)?;
+        let (entry, silence) = (entry.clone(), self.silence());
         self.with_ledger(|ledger| async move {
+            let _shown = shown;
             tokio::select! {
                 biased;
                 cause = silence => Ok(Err(WriteError::InDoubt(cause))),
