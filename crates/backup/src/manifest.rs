@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Contents, Leaps, Mark, Origin, Version};
+use skyweave_ledger::{Contents, Leaps, Mark, Origin, Time, Version};
 use skyweave_store::ClusterId;
 use skyweave_upgrade::{NEWEST_OLD_BACKUP_FORMAT, convert_manifest};
 
@@ -18,7 +18,7 @@ const FORMAT: u64 = 4;
 /// The one field of the first line that every format has.
 const FORMAT_FIELD: &str = "skyweave_backup_format";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub(crate) contents: Contents,
     /// The name of each segment's file, in the order of the contents.
@@ -37,12 +37,23 @@ impl Manifest {
     pub(crate) async fn write(&self, place: &Place, source: Source<'_>) -> Result<()> {
         let (Origin { cluster, version }, bytes) = (self.contents.origin, self.encode()?);
         let stem = format!("version-{version}-of-{cluster}");
-        if !place.write_once(&format!("{stem}.jsonl"), &bytes).await? {
+        let first = Listed { origin: self.contents.origin, name: format!("{stem}.jsonl") };
+        let is_a_repeat = async || {
+            let first = first.read(place).await.and_then(Self::without_its_time);
+            Ok::<_, Error>(first == Ok(self.clone().without_its_time()?))
+        };
+        if !(place.write_once(&first.name, &bytes).await? || is_a_repeat().await?) {
             // Whoever wrote that one may have done so just now.
             ownership::check(place, &self.contents, source).await?;
             place.write(&format!("{stem}.{}.jsonl", checksum(&bytes)), bytes).await?;
         }
         place.sync("").await
+    }
+
+    /// Its bytes, as they would be whenever it had been taken.
+    fn without_its_time(mut self) -> Result<Vec<u8>> {
+        self.contents.timeline.reach(Time(u64::MAX));
+        self.encode()
     }
 
     fn encode(&self) -> Result<Vec<u8>> {

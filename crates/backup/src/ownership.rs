@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Catalog, Contents, Fingerprint, Version, governing_name};
+use skyweave_ledger::{Catalog, Contents, Fingerprint, Leaps, Version, governing_name};
 use skyweave_protocol::{Cursor, Poll, Service, Start};
 use skyweave_store::fresh_id;
 
@@ -38,22 +38,14 @@ pub(crate) struct Source<'a> {
     pub(crate) gateway: &'a Arc<dyn Service>,
     /// Whether it can say if its log has had an entry.
     pub(crate) has_marks: bool,
+    /// The numbers that it has left out, if it is a copy that has gone on.
+    pub(crate) leaps: &'a Leaps,
 }
 
 impl Source<'_> {
     async fn contents_now(self) -> Result<Contents> {
         Ok(self.gateway.clone().back_up(stream::empty().boxed()).await?.contents)
     }
-}
-
-/// How the changes that two back-ups know of compare, from the best to the worst.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Likeness {
-    Same,
-    /// One has a change that the other has moved to a file, or has dropped and forgotten. Or they
-    /// differ in something whose changes are not kept, such as an owner.
-    Unknown,
-    Different,
 }
 
 /// As [`check`], where `ours` may be older than the place's newest back-up.
@@ -108,13 +100,21 @@ pub(crate) async fn check(place: &Place, ours: &Contents, source: Source<'_>) ->
     Ok(())
 }
 
-/// Where the catalogs no longer tell, the store's log does, for only damage makes it forget who wrote an entry.
+/// Unless the two have the same state, the store's log decides, for only damage makes it forget who wrote an entry.
 async fn have_diverged(ours: &Contents, theirs: &Manifest, source: Source<'_>) -> Result<bool> {
-    let likeness = compare(ours, &theirs.contents).max(compare(&theirs.contents, ours));
+    let is_leapt_over = source.leaps.check_not_lost(theirs.contents.origin.version).is_err();
+    if is_leapt_over
+        || lacks_a_change(ours, &theirs.contents)
+        || lacks_a_change(&theirs.contents, ours)
+    {
+        return Ok(true);
+    }
     // If theirs is the newer, `check_source` goes on to compare it with what the source has now.
-    let is_reached = theirs.contents.origin.version <= ours.origin.version;
-    if likeness != Likeness::Unknown || !is_reached {
-        return Ok(likeness == Likeness::Different);
+    let is_newer = theirs.contents.origin.version > ours.origin.version;
+    if is_newer
+        || (ours.origin == theirs.contents.origin && essence(ours)? == essence(&theirs.contents)?)
+    {
+        return Ok(false);
     }
     if let Some(mark) = theirs.mark.filter(|_| source.has_marks) {
         match source.gateway.clone().has_had(mark).await {
@@ -124,6 +124,16 @@ async fn have_diverged(ours: &Contents, theirs: &Manifest, source: Source<'_>) -
     }
     Ok(has_other_digest(&theirs.contents, source).await?
         || lacks_a_last_batch(ours, &theirs.contents, source).await?)
+}
+
+/// All of `contents` but for what changes without a version, by merging, by expiring or as time passes.
+/// A field that a later release adds is thus compared without being named here.
+fn essence(contents: &Contents) -> Result<Vec<u8>> {
+    let mut contents = contents.clone();
+    contents.catalogs.iter_mut().for_each(|catalog| catalog.segments = Default::default());
+    let latest = contents.timeline.latest();
+    (contents.horizon, contents.timeline) = Default::default();
+    serde_json::to_vec(&(contents, latest)).map_err(Error::internal)
 }
 
 /// Whether the source had other rows than `theirs` at that version. It cannot tell once that has expired.
@@ -181,13 +191,13 @@ async fn lacks_a_last_batch(
     Ok(false)
 }
 
-/// Whether `other` has made each change that `one` knows of, as far as it has come. It may have
+/// Whether `other` surely lacks a change that `one` knows of, though it has come so far. It may have
 /// forgotten one, but only if it has filed that batch or dropped its catalog since.
-fn compare(one: &Contents, other: &Contents) -> Likeness {
+fn lacks_a_change(other: &Contents, one: &Contents) -> bool {
     // A batch that replaces others makes several changes in one version.
     let mut known: HashMap<_, Vec<_>> = HashMap::new();
     history(other).for_each(|(version, change)| known.entry(version).or_default().push(change));
-    let likeness = |(version, change): (Version, Change)| {
+    let is_lacking = |(version, change): (Version, Change)| {
         // The objects of a catalog are dropped with it, under its name.
         let (drops, before) = (&other.last_dropped, Version(version.0.saturating_sub(1)));
         let was_dropped = drops.after(governing_name(change.catalog()), before).is_some()
@@ -198,15 +208,12 @@ fn compare(one: &Contents, other: &Contents) -> Likeness {
         let may_be_filed =
             || matches!(change, Change::Batch { .. }) && other.catalogs.iter().any(has_filed);
         match known.get(&version) {
-            Some(known) if known.contains(&change) => Likeness::Same,
-            _ if may_be_filed() => Likeness::Unknown,
-            None if was_dropped => Likeness::Unknown,
-            _ => Likeness::Different,
+            _ if may_be_filed() => false,
+            Some(known) => !known.contains(&change),
+            None => !was_dropped,
         }
     };
-    let reached = history(one).filter(|(version, _)| *version <= other.origin.version);
-    let at_best = if one.is_described_like(other) { Likeness::Same } else { Likeness::Unknown };
-    reached.map(likeness).fold(at_best, Likeness::max)
+    history(one).filter(|(version, _)| *version <= other.origin.version).any(is_lacking)
 }
 
 fn history(contents: &Contents) -> impl Iterator<Item = (Version, Change<'_>)> {

@@ -3,7 +3,7 @@
 use futures::future::ready;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Contents, Leaps, Version};
+use skyweave_ledger::{Contents, Leaps, Time, Version};
 use skyweave_protocol::SegmentRows;
 
 use crate::manifest::{self, Listed, Manifest};
@@ -20,15 +20,60 @@ impl Backup {
     ///
     /// If several were taken at that version, this is the whole one that reaches furthest back.
     /// `warn` is told what is wrong with each that is passed over.
+    ///
+    /// A token is revoked for good, so this also has those that the newest back-ups there know to be.
     pub async fn open(
         place: Place,
         version: Option<Version>,
         warn: &impl Fn(&str),
     ) -> Result<Self> {
         let (place, manifests) = locate(place, version).await?;
+        let mut backup = Self::choose(place.clone(), &manifests, warn).await?;
+        let newest = manifests_of(&place, None).await?;
+        if newest.len() > 1 || newest[0].origin != manifests[0].origin {
+            for listed in newest {
+                match listed.read(&place).await {
+                    Ok(later) => backup
+                        .manifest
+                        .contents
+                        .revoked_tokens
+                        .extend(later.contents.revoked_tokens),
+                    Err(Error::InvalidInput(_)) if listed.origin == manifests[0].origin => {}
+                    Err(Error::InvalidInput(problem)) => warn(&format!(
+                        "revoke again any token that was revoked after this back-up, for {problem}"
+                    )),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(backup)
+    }
+
+    /// The version of the newest back-up at `place` that has nothing which was committed after `time`.
+    pub async fn version_by(place: Place, time: Time) -> Result<Version> {
+        let (place, _) = locate(place, None).await?;
+        let mut manifests = manifest::list(&place).await?;
+        manifests.dedup_by_key(|listed| listed.origin);
+        let (mut left, mut found) = (&manifests[..], None);
+        while let Some(middle) = left.get(left.len() / 2) {
+            let timeline = middle.read(&place).await?.contents.timeline;
+            if timeline.latest() <= time {
+                found =
+                    timeline.began().filter(|&began| began <= time).map(|_| middle.origin.version);
+                left = &left[left.len() / 2 + 1..];
+            } else {
+                left = &left[..left.len() / 2];
+            }
+        }
+        found.ok_or_else(|| {
+            Error::NotFound(format!("{place} has no back-up that is known to end by {time}; give a later time, or a version"))
+        })
+    }
+
+    async fn choose(place: Place, manifests: &[Listed], warn: &impl Fn(&str)) -> Result<Self> {
         let mut ranked = Vec::new();
         if manifests.len() > 1 {
-            for listed in &manifests {
+            for listed in manifests {
                 let horizon = sound(listed.read(&place).await, warn)?.map(|of| of.contents.horizon);
                 ranked.extend(horizon.map(|horizon| (horizon, listed)));
             }

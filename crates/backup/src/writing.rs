@@ -57,7 +57,7 @@ pub async fn back_up(
         )));
     }
     let origin = contents.origin;
-    let source = Source { gateway: &gateway, has_marks: mark.is_some() };
+    let source = Source { gateway: &gateway, has_marks: mark.is_some(), leaps: &leaps };
     ownership::check_source(place, &contents, source).await?;
     place.sync(FOLDER).await?;
     let present = &BTreeSet::from_iter(place.list(FOLDER).await?);
@@ -94,7 +94,10 @@ pub async fn back_up(
     place.sync(FOLDER).await?;
     // A copy of this store that has gone its own way may have been backed up meanwhile.
     ownership::check_source(place, &contents, source).await?;
-    Manifest { contents, files, mark, leaps }.write(place, source).await.map(|()| summary)
+    Manifest { contents, files, mark, leaps: leaps.clone() }
+        .write(place, source)
+        .await
+        .map(|()| summary)
 }
 
 /// Those of the files that are `present` which are named for the segment `id`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use skyweave_backup::{Backup, Place, Summary};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::Version;
+use skyweave_ledger::{Time, Version};
 use skyweave_protocol::{Patience, Shipment};
 
 use crate::doubt::Doubt;
@@ -37,6 +37,11 @@ impl Sky {
         self.0
             .runtime
             .wait(&mut call, self.0.session.gateways.call(Patience::LONG, PERSISTENCE, attempt))
+    }
+
+    /// The version of the newest back-up at `source` that has nothing which was committed after `time`.
+    pub fn backed_up_by(source: &str, time: Time, mut call: Call) -> Result<Version> {
+        Runtime::new()?.wait(&mut call, Backup::version_by(Place::new(source)?, time))
     }
 
     /// Succeeds if it is worth making a store in `folder` in order to [restore](Sky::restore) there.

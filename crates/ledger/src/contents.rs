@@ -1,7 +1,5 @@
 //! What a back-up keeps of the ledger: the catalogs at one version, and nothing about nodes.
 
-use std::collections::BTreeMap;
-
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
@@ -51,24 +49,6 @@ impl Contents {
     /// How many rows the segments have, margins included.
     pub fn rows(&self) -> u64 {
         self.segments().map(|(_, segment)| u64::from(segment.rows())).sum()
-    }
-
-    /// Whether the catalogs that both have had the same names and columns at each version that both
-    /// have reached, and have the same owners, grants and quotas.
-    pub fn is_described_like(&self, other: &Self) -> bool {
-        let reached = self.origin.version.min(other.origin.version);
-        let others = BTreeMap::from_iter(other.catalogs.iter().map(|of| (of.id(), of)));
-        let is_alike = |ours: &Catalog| {
-            let Some(theirs) = others.get(&ours.id()) else { return true };
-            let renamings = ours.former_names.iter().map(|(_, until)| *until);
-            let versions = ours.shapes.changes().chain(renamings).chain([ours.created, reached]);
-            ours.ownership == theirs.ownership
-                && versions.filter(|at| *at <= reached).all(|at| {
-                    (ours.is_in(at), ours.name_at(at), ours.layout_at(at))
-                        == (theirs.is_in(at), theirs.name_at(at), theirs.layout_at(at))
-                })
-        };
-        self.quotas == other.quotas && self.catalogs.iter().all(is_alike)
     }
 
     /// The same, with each segment as `change` makes it, given its place in [`Contents::segments`].

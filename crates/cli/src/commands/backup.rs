@@ -2,10 +2,10 @@
 
 use indicatif::HumanBytes;
 use serde_json::json;
-use skyweave_client::{BackupSummary, Version};
+use skyweave_client::{BackupSummary, Sky};
 use skyweave_error::Result;
 
-use crate::arguments::StoreOptions;
+use crate::arguments::{At, StoreOptions};
 use crate::{signals, terminal};
 
 const BACKUP_EXAMPLES: &str = "\
@@ -35,9 +35,9 @@ pub(crate) struct Backup {
 pub(crate) struct Restore {
     /// A folder on this machine, or s3://BUCKET/PREFIX
     source: String,
-    /// The back-up that was taken at this version, and not the newest
-    #[arg(long, value_name = "VERSION")]
-    at: Option<u64>,
+    /// The back-up that was taken at this version, or the last that has nothing after this time, and not the newest
+    #[arg(long, value_name = "VERSION|TIME")]
+    at: Option<At>,
     /// Print the version as JSON
     #[arg(long)]
     json: bool,
@@ -69,12 +69,16 @@ impl Backup {
 impl Restore {
     pub(crate) fn run(self) -> Result<()> {
         let (Self { source, at, json, store }, watch) = (&self, self.store.watch());
-        let sky = store.open_to_restore(source, at.map(Version))?;
+        let at = match *at {
+            Some(At::Time(time)) => Some(Sky::backed_up_by(source, time, watch.call())?),
+            Some(At::Version(version)) => Some(version),
+            None => None,
+        };
+        let sky = store.open_to_restore(source, at)?;
         // An interrupted restore must live to say whether it is in doubt.
         signals::defer();
         let warn = |problem: &str| terminal::note(problem);
-        let version =
-            sky.restore(source, at.map(Version), warn, watch.call_with_bar("restoring"))?;
+        let version = sky.restore(source, at, warn, watch.call_with_bar("restoring"))?;
         if *json {
             terminal::print_done(json!({"version": version.0}))?;
         }
