@@ -113,6 +113,11 @@ impl Timeline {
         self.began.map(|(time, _)| time)
     }
 
+    /// Whether the first stamp came before any version, so that all of them have a time.
+    pub fn is_whole(&self) -> bool {
+        self.began.is_some_and(|(_, version)| version == Version(0))
+    }
+
     /// The time of the latest version, or else the start of 1970.
     pub fn latest(&self) -> Time {
         self.latest

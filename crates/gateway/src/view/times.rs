@@ -26,8 +26,8 @@ impl View {
         let state = self.state_after(time).await?;
         let (timeline, horizon) = (&state.catalogs.timeline, state.calendar.horizon);
         let opened = self.roster.surroundings().map(|store| store.opened());
-        let has_untimed = |began| timeline.last_without_record(began) != Some(Version(0));
-        if let Some(began) = timeline.began().or(opened).filter(|&of| time < of && has_untimed(of))
+        if let Some(began) =
+            timeline.began().or(opened).filter(|&of| time < of && !timeline.is_whole())
         {
             return Err(Error::NotFound(format!(
                 "nothing had been stored by {time}; all that earlier releases stored counts as of {began}"
