@@ -84,6 +84,19 @@ def test_the_partitions_of_a_hats_catalog_come_without_its_thumbnail(load, bucke
     assert load("s3://vault/hats/dataset").count() == STARS.num_rows
 
 
+@pytest.mark.parametrize("old_sky", [[44.0, 46.0], [200.0, 201.0]])
+def test_a_bucket_that_still_has_an_earlier_edition_is_refused(bucket, tmp_path, old_sky):
+    with skyweave.open(tmp_path / "sky") as sky:
+        for edition, ra, size in ("old", old_sky, 1), ("new", [45.0, 135.0], 2):
+            sky.ingest(edition, {"id": [1, 2], "ra": ra, "dec": [40.0, 40.0]})
+            sky.export(edition, folder := tmp_path / edition, rows_per_partition=size)
+            for file in folder.rglob("*"):
+                if file.is_file():
+                    bucket.upload_file(file, f"hats/{file.relative_to(folder)}")
+        with pytest.raises(skyweave.InvalidInput, match=r"overlap|properties say 2"):
+            sky.search("s3://vault/hats", skyweave.Cone(old_sky[0], 40, 3))
+
+
 def test_a_prefix_or_a_pattern_names_objects_as_it_would_files(load, bucket, tmp_path):
     keys = ["sky/a/1.fits", "sky/b/2.fits", "sky/_old/3.fits", "sky-2/3.fits"]
     for row, key in zip([0, 1, 2, 2], keys, strict=True):

@@ -125,16 +125,64 @@ def test_a_search_asks_for_only_the_partitions_of_its_region(server, tmp_path, c
     assert len(partitions_asked_for(server)) <= 5
 
 
-def test_a_match_with_a_few_targets_checks_guessed_ids_only_near_them(server):
+def without_named_ids(server, change=lambda ids: ids):
+    """Leaves `source_id` to be guessed, as other programs' catalogs do, and gives some targets."""
     catalog = server.folder / "hats/catalog"
     targets = whole_catalog(server).query("170 < x < 190 and -10 < y < 10")[["id", "x", "y"]]
     for file in catalog.glob("dataset/Norder=*/*/*.parquet"):
-        pq.write_table(pq.ParquetFile(file).read().rename_columns({"id": "source_id"}), file)
+        rows = pq.ParquetFile(file).read()
+        ids = change(rows["id"].to_numpy()) if file.stem == "Npix=9" else rows["id"]
+        pq.write_table(rows.drop_columns("id").append_column("source_id", [ids]), file)
     for file in catalog.glob("*properties"):
         file.write_text(file.read_text().replace("skyweave_col_id", "unused"))
-    pairs = skyweave.match(targets, f"{server.url}/hats", 0.01, ra="x", dec="y").to_pandas()
+    return targets
+
+
+def test_a_guessed_id_that_repeats_far_away_is_passed_over_as_on_a_disk(server):
+    targets = without_named_ids(server, lambda ids: np.arange(len(ids)))
+    served, on_disk = (
+        skyweave.match(targets, table, 0.01, ra="x", dec="y").to_arrow().sort_by("left_id")
+        for table in (f"{server.url}/hats", server.folder / "hats")
+    )
+    assert served["right_id"] == on_disk["right_id"] != served["left_id"]
+
+
+def test_a_few_targets_fetch_only_their_own_partitions_of_a_large_survey(server):
+    targets = without_named_ids(server)
+    for file in (server.folder / "hats/catalog").glob("*properties"):
+        file.write_text(file.read_text().replace("nrows=6000", "nrows=1800000000"))
+    asked = {"ra": "x", "dec": "y"}
+    with pytest.raises(InvalidInput, match="right_id='source_id'"):
+        skyweave.match(targets, f"{server.url}/hats", 0.01, **asked)
+    pairs = skyweave.match(targets, f"{server.url}/hats", 0.01, right_id="source_id", **asked)
+    pairs = pairs.to_pandas()
     assert sorted(pairs.left_id) == sorted(targets.id) and all(pairs.left_id == pairs.right_id)
     assert partitions_asked_for(server) == {"Npix=0.parquet", "Npix=6.parquet"}
+
+
+def test_two_catalogs_in_a_region_fetch_only_its_partitions(server):
+    hats, field = f"{server.url}/hats", skyweave.Cone(180, 0, 8)
+    assert skyweave.match(hats, f"{hats}/catalog", 0.01, region=field).count() > 10
+    assert "Npix=4.parquet" not in partitions_asked_for(server)
+
+
+@pytest.mark.parametrize("has_summary", [True, False])
+def test_sky_without_a_partition_is_empty_only_if_the_rows_add_up(server, tmp_path, has_summary):
+    catalog, hats = server.folder / "hats/catalog", f"{server.url}/hats"
+    listed = catalog / "partition_info.csv"
+    listed.write_text(listed.read_text().replace("0,6\n", ""))
+    if not has_summary:
+        (catalog / "dataset/_metadata").unlink()
+    with skyweave.open(tmp_path / "sky") as sky:
+        assert sky.search(hats, skyweave.Cone(90, 0, 8)).count() > 10
+        with pytest.raises(InvalidInput, match="properties say 6000"):
+            sky.search(hats, skyweave.Cone(180, 0, 8))
+        rows = 6000 - pq.read_metadata(next(catalog.glob("*/*/*/Npix=6.parquet"))).num_rows
+        for file in catalog.glob("*properties"):
+            file.write_text(file.read_text().replace("nrows=6000", f"nrows={rows}"))
+        server.asked.clear()
+        assert sky.search(hats, skyweave.Cone(180, 0, 8)).count() == 0
+    assert len(partitions_asked_for(server)) == (1 if has_summary else 11)
 
 
 def test_a_partition_in_another_unit_than_the_first_is_refused(server, tmp_path):

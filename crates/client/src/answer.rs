@@ -121,18 +121,13 @@ impl Answer {
         // Only now can a stream be read twice. Ids that are passed over may change the answer's types.
         let mut has_other_ids = false;
         for number in 0..uploads.len() {
-            let (mut given, schema) = (uploads[number].clone(), uploads[number].table.schema());
+            let (given, schema) = (uploads[number].clone(), uploads[number].table.schema());
             let (Question::Query(query), None) = (&question, &given.names.id) else { continue };
             let Some(guess) = given.names.guessed_id(&schema) else { continue };
-            let guess = Some(schema.field(guess).name().clone());
-            // The ids of a survey on a server need only tell apart the rows that will be read.
-            if given.is_distant() {
-                let mut named = given.clone();
-                named.names.id.clone_from(&guess);
-                given.table = named.only_needed_by(query, (number, &uploads)).table;
-            }
+            let guess = schema.field(guess).name();
+            given.check_ids_are_worth_reading(guess, query, (number, &uploads))?;
             uploads[number].names = sky.wait_for_copy(|| given.with_sound_ids(), &mut call)?.names;
-            has_other_ids |= uploads[number].names.id != guess;
+            has_other_ids |= uploads[number].names.id.as_ref() != Some(guess);
         }
         // A statement's table is not checked as a match's is, but its sky functions heed this mark.
         let mut has_doubts = false;

@@ -29,8 +29,7 @@ impl Input {
     }
 
     fn has_sound_ids_in(&self, name: &str) -> Result<bool> {
-        // This name leaves nothing to guess. Its ids may repeat, and a null among them is refused.
-        if name == "id" {
+        if leaves_nothing_to_guess(name) {
             return Ok(true);
         }
         let no_room = |cause| Error::writing(&std::env::temp_dir(), &cause);
@@ -49,6 +48,11 @@ impl Input {
         }
         are_disjoint(runs).map_err(no_room)
     }
+}
+
+/// Whether a column with this `name` has the ids whatever its values are. They may repeat, and a null is refused.
+pub(crate) fn leaves_nothing_to_guess(name: &str) -> bool {
+    name == "id"
 }
 
 /// Keeps sorted `hashes` in a temporary file.

@@ -3,13 +3,17 @@
 
 use skyweave_batch::row_number_name;
 use skyweave_error::{Result, invalid};
-use skyweave_query::{Find, Keep, Query, Source};
+use skyweave_query::{Find, Join, Keep, Query, Source};
 use skyweave_sky::{Cell, Key, Radius, Region, rows_in};
 
 use crate::Input;
+use crate::ids::leaves_nothing_to_guess;
 
 /// A table with more rows is likely to be near most partitions, and is not read through to find out.
 const MOST_ROWS_LOOKED_AT: usize = 1_000_000;
+
+/// So many ids take 80 MB, and usually lie in a few dozen partitions.
+const MOST_DISTANT_IDS_READ: u64 = 10_000_000;
 
 impl Input {
     /// The HATS catalog that `query` searches, which needs no ids, and the same query with all its columns named.
@@ -55,52 +59,91 @@ impl Input {
     /// The same `upload` of a match, which is one of `all`, without the partitions that are not needed.
     /// The table's id must have been named.
     pub(crate) fn only_needed_by(self, query: &Query, (upload, all): (usize, &[Self])) -> Self {
-        let (Some(_), Some(join)) = (self.filed_position(), &query.join) else { return self };
-        // Rows that are numbered would get other numbers.
-        let is_column = |id: &String| self.table.schema().fields().find(id).is_some();
-        let may_move = query.at_epoch.is_some()
-            || query.batch.is_some()
-            || all.iter().any(|input| input.names.motion.is_of_time());
-        if !self.names.id.as_ref().is_some_and(is_column)
-            || may_move
-            // A prior's density counts the rows of a whole pixel, however far they are.
-            || query.uncertainty.counted_order().is_some() && join.right == Source::Upload(upload)
-            || join.radius == Radius::UNLIMITED
-        {
-            return self;
-        }
+        let Some(join) = self.narrowed_join(query, (upload, all)) else { return self };
+        let near = self.only_near_region(query, (upload, all));
+        // Unless the answer has its lone rows, only those near the other side's can matter.
+        let other = match (&query.left, &join.right, join.keep) {
+            (_, _, Keep::Both) => None,
+            (&Source::Upload(left), &Source::Upload(right), _) if left != upload => {
+                Some(left).filter(|_| right == upload)
+            }
+            (_, &Source::Upload(right), Keep::Matched) if right != upload => Some(right),
+            _ => None,
+        };
+        let keys_of =
+            |other: usize| all.get(other).cloned()?.only_near_region(query, (other, all)).keys();
+        let (Some(keys), radius) = (other.and_then(keys_of), join.radius.angle()) else {
+            return near;
+        };
+        let is_near_rows = |cell: Cell| {
+            let mut around =
+                cell.surroundings(radius).flat_map(|it| &keys[rows_in(&keys, it.keys())]);
+            around.any(|key| cell.keys().contains(key) || cell.may_be_reached_from(*key, radius))
+        };
+        Self { table: near.table.only_partitions(is_near_rows), ..near }
+    }
+
+    /// The same, but it goes only by the match's region, and so reads nothing.
+    fn only_near_region(self, query: &Query, (upload, all): (usize, &[Self])) -> Self {
+        let join = self.narrowed_join(query, (upload, all));
+        let Some((join, region)) = join.zip(query.region.as_ref()) else { return self };
         let is_searched = join.right == Source::Upload(upload)
             || join.find == Find::Mutual
             || join.keep == Keep::Both;
         // A partner is within one radius of the region, and a rival for it within two.
         let reach = join.radius.angle() + join.radius.angle();
-        let is_near_region = |cell: Cell| {
-            query.region.as_ref().is_none_or(|region| match is_searched {
-                true => cell.surroundings(reach).any(|around| region.may_touch(around)),
-                false => region.may_touch(cell),
-            })
+        let is_near = |cell: Cell| match is_searched {
+            true => cell.surroundings(reach).any(|around| region.may_touch(around)),
+            false => region.may_touch(cell),
         };
-        // Unless the answer has its lone rows, only those near the other side's can matter.
-        let other = match (&query.left, &join.right, join.keep) {
-            (_, _, Keep::Both) => None,
-            (&Source::Upload(left), &Source::Upload(right), _) if left != upload => {
-                all.get(left).filter(|_| right == upload)
-            }
-            (_, &Source::Upload(right), Keep::Matched) if right != upload => all.get(right),
-            _ => None,
-        };
-        let keys = other.and_then(Self::keys);
-        let is_near_rows = |cell: Cell| {
-            let (Some(keys), radius) = (&keys, join.radius.angle()) else { return true };
-            let mut around =
-                cell.surroundings(radius).flat_map(|it| &keys[rows_in(keys, it.keys())]);
-            around.any(|key| cell.keys().contains(key) || cell.may_be_reached_from(*key, radius))
-        };
-        if query.region.is_none() && keys.is_none() {
-            return self;
+        Self { table: self.table.only_partitions(is_near), ..self }
+    }
+
+    /// The join of `query`, if its answer stays the same without the far partitions of this `upload`.
+    fn narrowed_join<'a>(
+        &self,
+        query: &'a Query,
+        (upload, all): (usize, &[Self]),
+    ) -> Option<&'a Join> {
+        let (_, join) = self.filed_position().zip(query.join.as_ref())?;
+        // Rows that are numbered would get other numbers.
+        let is_column = |id: &String| self.table.schema().fields().find(id).is_some();
+        let may_move = query.at_epoch.is_some()
+            || query.batch.is_some()
+            || all.iter().any(|input| input.names.motion.is_of_time());
+        let needs_all = !self.names.id.as_ref().is_some_and(is_column)
+            || may_move
+            // A prior's density counts the rows of a whole pixel, however far they are.
+            || query.uncertainty.counted_order().is_some() && join.right == Source::Upload(upload)
+            || join.radius == Radius::UNLIMITED;
+        (!needs_all).then_some(join)
+    }
+
+    /// Refuses to read through a survey on a server only to check that the column `guess` has its ids.
+    /// The partitions that the match needs cannot show that, for others may have the same values.
+    pub(crate) fn check_ids_are_worth_reading(
+        &self,
+        guess: &str,
+        query: &Query,
+        (upload, all): (usize, &[Self]),
+    ) -> Result<()> {
+        let is_large = self.table.rows().is_some_and(|rows| rows > MOST_DISTANT_IDS_READ);
+        if !self.is_distant() || !is_large || leaves_nothing_to_guess(guess) {
+            return Ok(());
         }
-        let table = self.table.only_partitions(|cell| is_near_region(cell) && is_near_rows(cell));
-        Self { table, ..self }
+        let mut named = self.clone();
+        named.names.id = Some(guess.to_owned());
+        // Only a catalog that has kept all its partitions still knows how many rows it has.
+        if named.only_needed_by(query, (upload, all)).table.rows().is_some() {
+            return Ok(());
+        }
+        let is_left = query.left == Source::Upload(upload);
+        let [argument, side] = if is_left { ["id", "left"] } else { ["right_id", "right"] };
+        Err(invalid!(
+            "the HATS catalog does not say which column has its ids, and all of it would have to be \
+             fetched to check that no value of '{guess}' repeats; if that column has them, pass \
+             {argument}='{guess}' (or --{side}-id {guess})"
+        ))
     }
 
     /// The keys of its rows in order, unless they are too many. Nor are there any if a position cannot

@@ -109,7 +109,7 @@ impl Dataset {
     }
 }
 
-fn partition(cell: Cell) -> String {
+pub(super) fn partition(cell: Cell) -> String {
     let (order, index) = (cell.order(), cell.index());
     format!("Norder={order}/Dir={}/Npix={index}.parquet", index - index % PARTITIONS_PER_FOLDER)
 }

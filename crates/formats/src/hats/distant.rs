@@ -1,6 +1,7 @@
 //! The partitions of a catalog on a server, which are opened only once it is known which are needed.
 //!
 //! A survey has thousands, and each costs several requests. So the first stands for the columns of all.
+//! The whole catalog is checked only if a question touches sky that is [in doubt](super::coverage).
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,8 +9,10 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
 use skyweave_error::{Result, invalid};
+use skyweave_sky::Cell;
 
 use super::HatsCatalog;
+use super::dataset::partition;
 use crate::batch::Batches;
 use crate::columns::FileColumns;
 use crate::input::InputFile;
@@ -27,7 +30,7 @@ pub(super) enum Partition {
 }
 
 impl Partition {
-    fn path(&self) -> &Path {
+    pub(super) fn path(&self) -> &Path {
         match self {
             Self::Found(file) => &file.path,
             Self::Listed(address) => address,
@@ -65,8 +68,10 @@ pub(super) struct Distant {
     catalog: Arc<HatsCatalog>,
     /// The catalog's first partition, whether or not it is wanted.
     first: Arc<parquet::Files>,
+    all: Arc<[Partition]>,
     wanted: Vec<Partition>,
-    is_whole: bool,
+    /// The cells in doubt that are wanted too.
+    doubtful: Vec<Cell>,
     opened: Mutex<Option<Arc<dyn Source>>>,
 }
 
@@ -74,9 +79,15 @@ impl Distant {
     pub(super) fn new(
         catalog: Arc<HatsCatalog>,
         first: parquet::Files,
-        all: Vec<Partition>,
+        wanted: Vec<Partition>,
+        doubtful: Vec<Cell>,
     ) -> Self {
-        Self { catalog, first: first.into(), wanted: all, is_whole: true, opened: None.into() }
+        let (first, all) = (first.into(), wanted[..].into());
+        Self { catalog, first, all, wanted, doubtful, opened: None.into() }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.wanted.len() == self.all.len()
     }
 
     fn opened(&self) -> Result<Arc<dyn Source>> {
@@ -103,8 +114,11 @@ impl Distant {
                 first.file
             ));
         }
-        if self.is_whole {
+        if self.is_whole() {
             self.catalog.check_has_all_rows(&source)?;
+        } else if !self.doubtful.is_empty() && self.catalog.needs_counting(&self.all) {
+            let all = parquet::Files::open(find_all(&self.all, &first.file)?)?;
+            self.catalog.check_has_all_rows(&all)?;
         }
         let wanted = source.only_files(&|path| has_first || path != first.file.path);
         Ok(wanted.unwrap_or(Arc::new(source)))
@@ -117,7 +131,7 @@ impl Source for Distant {
     }
 
     fn rows(&self) -> Option<u64> {
-        self.catalog.promised_rows().filter(|_| self.is_whole)
+        self.catalog.promised_rows().filter(|_| self.is_whole())
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
@@ -130,8 +144,10 @@ impl Source for Distant {
 
     fn only_files(&self, is_wanted: &dyn Fn(&Path) -> bool) -> Option<Arc<dyn Source>> {
         let wanted = Vec::from_iter(self.wanted.iter().filter(|it| is_wanted(it.path())).cloned());
-        let (catalog, first) = (self.catalog.clone(), self.first.clone());
-        let fewer = |wanted| Self { catalog, first, wanted, is_whole: false, opened: None.into() };
+        let mut doubtful = self.doubtful.clone();
+        doubtful.retain(|&cell| is_wanted(partition(cell).as_ref()));
+        let (catalog, first, all) = (self.catalog.clone(), self.first.clone(), self.all.clone());
+        let fewer = |wanted| Self { catalog, first, all, wanted, doubtful, opened: None.into() };
         (wanted.len() < self.wanted.len()).then(|| Arc::new(fewer(wanted)) as _)
     }
 

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::Int64Type;
 use skyweave_error::{Result, invalid};
+use skyweave_sky::Cell;
 
+use super::dataset::partition;
 use super::properties::Properties;
 use crate::Table;
 
@@ -20,20 +22,28 @@ pub(super) fn partitions(folder: &Path, properties: &Properties) -> Result<Vec<P
             folder.display()
         ));
     }
-    let (list, mut addresses) = (folder.join("partition_info.csv"), BTreeSet::new());
+    let address = |cell| {
+        let stem = Path::new(&partition(cell)).with_extension("");
+        folder.join(format!("dataset/{}{suffix}", stem.display()))
+    };
+    Ok(Vec::from_iter(BTreeSet::from_iter(cells(folder)?.into_iter().map(address))))
+}
+
+/// The cells that it names.
+pub(super) fn cells(folder: &Path) -> Result<BTreeSet<Cell>> {
+    let (list, mut cells) = (folder.join("partition_info.csv"), BTreeSet::new());
     for batch in Table::open(&list)?.select(&["Norder", "Npix"])?.read()? {
         let batch = batch?;
         let numbers =
             |at| batch.column(at).as_primitive_opt::<Int64Type>().filter(|of| of.null_count() == 0);
-        let (orders, pixels) = numbers(0).zip(numbers(1)).ok_or_else(|| {
-            invalid!("{} is not a list of partitions; check the catalog", list.display())
-        })?;
-        for (order, pixel) in orders.values().iter().zip(pixels.values()) {
-            let group = pixel - pixel % 10_000;
-            addresses.insert(
-                folder.join(format!("dataset/Norder={order}/Dir={group}/Npix={pixel}{suffix}")),
+        let odd = || invalid!("{} is not a list of partitions; check the catalog", list.display());
+        let (orders, pixels) = numbers(0).zip(numbers(1)).ok_or_else(odd)?;
+        for (&order, &pixel) in orders.values().iter().zip(pixels.values()) {
+            let cell = order.try_into().ok().zip(pixel.try_into().ok());
+            cells.insert(
+                cell.and_then(|(order, pixel)| Cell::new(order, pixel).ok()).ok_or_else(odd)?,
             );
         }
     }
-    Ok(Vec::from_iter(addresses))
+    Ok(cells)
 }

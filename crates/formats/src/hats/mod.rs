@@ -1,5 +1,6 @@
 //! HATS, the layout that LSDB reads: a Parquet file for each cell, sorted by key.
 
+mod coverage;
 mod dataset;
 mod distant;
 mod listed;

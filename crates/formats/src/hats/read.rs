@@ -8,6 +8,7 @@ use std::sync::Arc;
 use skyweave_error::{Result, invalid};
 use skyweave_sky::Cell;
 
+use super::coverage::doubtful_cells;
 use super::distant::{Distant, Partition, find_all};
 use super::properties::{self, Properties};
 use super::{
@@ -132,11 +133,13 @@ impl HatsCatalog {
         let none =
             || invalid!("{} has no partitions; name a catalog with rows", self.folder.display());
         let first = watch(all.first().ok_or_else(none)?.find()?);
-        if self.is_distant() && all.len() > 1 {
+        let doubtful = doubtful_cells(all.iter().map(Partition::path))?;
+        if self.is_distant() && all.len() > 1 && !self.lists_other_cells_than(&all) {
             let alone = parquet::Files::open(vec![first.clone()])?;
             // A column that has no type here may have one in another partition.
             if !alone.schema().flattened_fields().iter().any(|it| it.data_type().is_null()) {
-                return Ok((Arc::new(Distant::new(self.clone(), alone, all)), vec![first]));
+                let source = Distant::new(self.clone(), alone, all, doubtful);
+                return Ok((Arc::new(source), vec![first]));
             }
         }
         let files = find_all(&all, &first)?;
@@ -177,6 +180,23 @@ impl HatsCatalog {
         }
         partitions.sort_by(|left, right| left.path.cmp(&right.path));
         Ok(partitions)
+    }
+
+    /// Whether a bucket has `found` other partitions than the catalog's own list names, if it has one.
+    fn lists_other_cells_than(&self, found: &[Partition]) -> bool {
+        let cells = found.iter().filter_map(|it| cell_of_partition(it.path())).collect();
+        !is_on_web(&self.folder) && listed::cells(&self.folder).is_ok_and(|listed| listed != cells)
+    }
+
+    /// Whether every footer must be read to see that `all` has the promised rows. An optional file repeats them.
+    pub(super) fn needs_counting(&self, all: &[Partition]) -> bool {
+        let dataset = self.folder.join("dataset");
+        let file = InputFile::at(&dataset.join("_metadata")).ok().flatten();
+        let rows = file.and_then(|file| parquet::rows_by_file(&file).ok()).unwrap_or_default();
+        let rows_of = |it: &Partition| rows.get(it.path().strip_prefix(&dataset).ok()?).copied();
+        self.promised_rows().is_some_and(|promised| {
+            all.iter().try_fold(0, |sum, it| rows_of(it)?.checked_add(sum)) != Some(promised)
+        })
     }
 
     pub(super) fn promised_rows(&self) -> Option<u64> {

@@ -12,5 +12,5 @@ mod pages;
 pub(crate) mod times;
 pub(crate) mod write;
 
-pub(crate) use open::Files;
+pub(crate) use open::{Files, rows_by_file};
 pub(crate) use write::write;

@@ -1,6 +1,8 @@
 //! Reads the footers of Parquet files and finds the schema that they share.
 
-use std::path::Path;
+use std::collections::HashMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -95,10 +97,25 @@ impl Part {
     }
 }
 
+/// The rows of each file whose footer is repeated in `summary`, which is a folder's `_metadata`.
+pub(crate) fn rows_by_file(summary: &InputFile) -> Result<HashMap<PathBuf, u64>> {
+    let mut rows = HashMap::<_, u64>::new();
+    for group in decode_footer(summary, &open_footer(summary)?)?.metadata().row_groups() {
+        let path = group.columns().first().and_then(|chunk| chunk.file_path());
+        let sum = rows.entry(path.unwrap_or_default().into()).or_default();
+        *sum = sum.saturating_add(group.num_rows().unsigned_abs());
+    }
+    Ok(rows)
+}
+
+fn decode_footer(file: &InputFile, opened: &File) -> Result<ArrowReaderMetadata> {
+    guarded(file, || look_over(opened))?;
+    guarded(file, || ArrowReaderMetadata::load(opened, ArrowReaderOptions::new()))
+}
+
 fn read_footer(file: &InputFile) -> Result<ArrowReaderMetadata> {
     let opened = open_footer(file)?;
-    guarded(file, || look_over(&opened))?;
-    let footer = guarded(file, || ArrowReaderMetadata::load(&opened, ArrowReaderOptions::new()))?;
+    let footer = decode_footer(file, &opened)?;
     let metadata = footer.metadata();
     check_is_one_file(file, &opened, metadata)?;
     let in_groups = metadata.row_groups().iter().try_fold(0_i64, |rows, group| {
