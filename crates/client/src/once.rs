@@ -4,6 +4,7 @@
 //! [a sample](crate::overlap). The ledger sees to it that this [`Look`] still holds at the commit.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
 use arrow::array::StringArray;
@@ -52,7 +53,9 @@ impl Sky {
         let keys = known.iter().flat_map(|known| &known.latest_keys);
         let keys = Vec::from_iter(keys.filter_map(|key| KeyOfRows::parse(key)));
         let layout = known.as_ref().map(|known| known.layout.clone());
-        let earlier = Earlier { keys: &keys, layout: layout.as_deref() };
+        let mut sketches = known.as_mut().map(|it| take(&mut it.sketches)).unwrap_or_default();
+        sketches.retain(|(key, _)| !batch.replaces.contains(key));
+        let earlier = Earlier { keys: &keys, layout: layout.as_deref(), sketches: &sketches };
         let mut sums = self.sums_of(&batch.input, earlier, &mut call);
         // A word among numbers can be read only as text.
         if let (Err(Error::InvalidInput(_)), Some(known)) = (&sums, &known)
@@ -83,9 +86,14 @@ impl Sky {
         }
         // If the whole batch is there, the gateway says so.
         let known = known.filter(|known| !known.latest_keys.contains(&key));
-        batch.key_of_rows = Some((key, Arc::new(Look::new(version, sums.samples.clone()))));
+        let mut look = Look::new(version, sums.samples.clone());
+        look.sketch = sums.sketch.clone();
+        batch.key_of_rows = Some((key, Arc::new(look)));
         let Some(known) = known else { return Ok((batch, call.rest())) };
-        let mut included = keys.iter().copied().find(|&key| sums.include(key));
+        let mixed_in = sketches.iter().filter(|(_, sketch)| sums.have_most_of(sketch));
+        let in_one_run = keys.iter().copied().filter(|&key| sums.include(key));
+        let mut included =
+            in_one_run.chain(mixed_in.filter_map(|(key, _)| KeyOfRows::parse(key))).next();
         let stored = if_allowed(self.stored_rows_of(&batch, &known, &call))?;
         match (&stored, included) {
             (None, None) => included = self.key_as_misread(&batch.input, &sums, earlier, &call)?,

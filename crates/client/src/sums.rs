@@ -3,7 +3,7 @@
 //! Such a key is a sum over [the rows](crate::row_hashes). So it also shows whether a table that has
 //! grown includes an earlier batch, and that takes no right to read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::iter::zip;
 use std::num::NonZero;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use arrow::datatypes::{DataType, Float64Type, SchemaRef};
 use futures::TryStreamExt;
 use skyweave_batch::{hash_each_row, hash_in_any_order};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::Layout;
+use skyweave_ledger::{Layout, Sketch};
 use skyweave_protocol::KeyOfRows;
 use tokio::task::spawn_blocking;
 
@@ -27,6 +27,8 @@ use crate::{Call, Input, Sky};
 pub(crate) struct Earlier<'a> {
     pub(crate) keys: &'a [KeyOfRows],
     pub(crate) layout: Option<&'a Layout>,
+    /// A few hashes of some of those batches, by their keys.
+    pub(crate) sketches: &'a [(String, Sketch)],
 }
 
 /// How rows are hashed. Up to release 0.5 a key depended on their types, and such keys are in stores.
@@ -49,6 +51,9 @@ pub(crate) struct Sums {
     declared: u64,
     /// The hashes of a few rows of each file, for a [`Look`](skyweave_ledger::Look).
     pub(crate) samples: Vec<u64>,
+    pub(crate) sketch: Sketch,
+    /// The hashes in the earlier batches' sketches that none of these rows has.
+    absent: HashSet<u64>,
 }
 
 /// The hashes of a block's rows in each way, and its samples.
@@ -91,6 +96,8 @@ impl Sky {
             rows: 0,
             declared: declared.fold(0, u64::wrapping_add),
             samples: Vec::new(),
+            sketch: Sketch::default(),
+            absent: earlier.sketches.iter().flat_map(|(_, it)| it.hashes()).copied().collect(),
         };
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let blocks = input.rows(&call.progress).batches.map_ok(hash).try_buffered(cores);
@@ -124,6 +131,11 @@ impl Sums {
     /// Adds the next block's rows, and notes the sums at its end and at the `cuts`.
     fn add(&mut self, (hashes, samples): Hashed, cuts: &BTreeSet<u64>) {
         let (first, end) = (self.rows, self.rows + hashes[0].len() as u64);
+        let stored = hashes[0].iter().map(|hash| hash.wrapping_add(self.declared));
+        self.sketch.add(stored.clone());
+        if !self.absent.is_empty() {
+            stored.for_each(|hash| _ = self.absent.remove(&hash));
+        }
         for (before, hashes) in zip(&mut self.before, hashes) {
             let (mut row, mut sum) = (first, before[&first]);
             for &cut in cuts.range(first..end).chain([&end]) {
@@ -153,6 +165,12 @@ impl Sums {
     pub(crate) fn are_all_of(&self, key: KeyOfRows) -> bool {
         let hashes = [key.hash, key.hash.wrapping_sub(self.declared)];
         key.rows == self.rows && self.before.iter().any(|it| hashes.contains(&it[&self.rows]))
+    }
+
+    /// Whether these rows have most of the earlier batch that has this `sketch`, however they are mixed with others.
+    pub(crate) fn have_most_of(&self, sketch: &Sketch) -> bool {
+        let all = sketch.hashes();
+        2 * all.iter().filter(|hash| self.absent.contains(hash)).count() < all.len()
     }
 
     /// Whether `key` was made from one run of these rows, or from all but one run.

@@ -12,7 +12,7 @@ use imbl::Vector;
 use serde::{Deserialize, Deserializer, Serialize};
 use skyweave_error::{Error, Result, Subject};
 
-use crate::{Commit, Identities, Level, OwnerId, State, Version};
+use crate::{Commit, Identities, Level, OwnerId, Sketch, State, Version};
 
 /// The ledger forgets the oldest hashes beyond these, which are those of some 40,000 small files.
 const MOST_HASHES_KEPT: usize = 1 << 17;
@@ -25,6 +25,9 @@ pub struct Look {
     /// The hashes of some of the rows, in order.
     #[serde(deserialize_with = "crate::lists::bounded")]
     hashes: Vec<u64>,
+    /// That of all the rows. It counts from [`Level::SECOND`] on.
+    #[serde(default)]
+    pub sketch: Sketch,
 }
 
 impl Look {
@@ -35,13 +38,15 @@ impl Look {
         hashes.sort_unstable();
         hashes.dedup();
         hashes.truncate(Self::MOST_HASHES);
-        Self { version, hashes }
+        Self { version, hashes, sketch: Sketch::default() }
     }
 
     /// The same within the limit, whatever a client has sent.
     #[must_use]
     pub fn checked(&self) -> Self {
-        Self::new(self.version, self.hashes.clone())
+        let mut checked = Self::new(self.version, self.hashes.clone());
+        checked.sketch.add(self.sketch.hashes().iter().copied());
+        checked
     }
 
     fn shares_a_row_with(&self, other: &Self) -> bool {
@@ -68,7 +73,7 @@ impl<'de> Deserialize<'de> for LatestLooks {
 }
 
 impl LatestLooks {
-    pub(crate) fn note(&mut self, catalog: OwnerId, version: Version, look: Arc<Look>) {
+    fn note(&mut self, catalog: OwnerId, version: Version, look: Arc<Look>) {
         if look.hashes.is_empty() {
             return;
         }
@@ -88,6 +93,18 @@ impl State {
         Some(&commit.identities).filter(|all| self.level >= Level::SECOND && !all.is_empty())
     }
 
+    /// Remembers the `look` with which `catalog` got its batch at `version`.
+    pub(crate) fn note_look(&mut self, catalog: OwnerId, version: Version, look: &Look) {
+        self.looks.note(
+            catalog,
+            version,
+            Arc::new(Look { sketch: Sketch::default(), ..look.clone() }),
+        );
+        if self.level >= Level::SECOND {
+            self.sketches.note(catalog, version, &look.sketch);
+        }
+    }
+
     /// Refuses a commit if a batch that its sender could not see may have some of its rows.
     pub(crate) fn check_look(
         &self,
@@ -102,7 +119,9 @@ impl State {
         }
         let unseen = self.looks.batches.iter().rev().take_while(|(_, at, _)| *at > look.version);
         let mut rivals = unseen.filter(|(owner, ..)| *owner == catalog.id());
-        match rivals.any(|(.., theirs)| theirs.shares_a_row_with(look)) {
+        match rivals.any(|(.., theirs)| theirs.shares_a_row_with(look))
+            || self.sketches.has_rival(catalog.id(), look.version, &look.sketch)
+        {
             true => Err(rows_came_meanwhile(name)),
             false => Ok(()),
         }

@@ -13,6 +13,7 @@ use crate::looks::LatestLooks;
 use crate::objects::Foundings;
 use crate::proofs::Proofs;
 use crate::service_orders::LastOrders;
+use crate::sketches::LatestSketches;
 use crate::starts::Starts;
 use crate::{
     Calendar, Catalog, Catalogs, Contents, Decision, Entry, Holders, Leaps, Level, Lookup, Members,
@@ -69,6 +70,9 @@ pub struct State {
     /// The ids that each catalog keeps free for a withdrawal.
     #[serde(default)]
     pub(crate) reservations: OrdMap<OwnerId, Reservation>,
+    /// A sample of all the rows of each of the latest batches that had no key.
+    #[serde(default)]
+    pub(crate) sketches: LatestSketches,
 }
 
 /// One process's time as steward.

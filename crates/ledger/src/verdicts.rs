@@ -250,7 +250,7 @@ impl State {
             if let Some(look) = look.as_ref().filter(|_| identities.is_none())
                 && let Some(stored) = self.catalogs.get(catalog)
             {
-                self.looks.note(stored.id(), version, look.clone());
+                self.note_look(stored.id(), version, look);
             }
             let (catalog, key, at) = (catalog.clone(), key.clone(), self.calendar.now);
             self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });

@@ -938,6 +938,22 @@ async fn a_batch_is_void_if_one_that_its_look_missed_shares_a_row_even_after_a_c
     assert_eq!(cluster.apply(batch("b", 1, [2, 3])), Ok(Version(3)));
 }
 
+#[test]
+fn a_batch_is_void_if_it_has_much_of_one_that_its_look_missed() {
+    let batch = |key, version, rows: std::ops::Range<u64>| {
+        let mut look = Look::new(Version(version), Vec::new());
+        look.sketch.add(rows.map(|row| row.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        alone(Sent { look: Some(Arc::new(look)), ..Cluster::new().staged(key) })
+    };
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.apply(batch("all", 0, 1..60_000)), Ok(Version(1)));
+    for rows in [20_000..21_000, 1..900_000] {
+        assert_eq!(cluster.apply(batch("rival", 0, rows)), Err(rows_came_meanwhile("stars")));
+    }
+    assert_eq!(cluster.apply(batch("tile", 0, 55_000..115_000)), Ok(Version(2)));
+    assert_eq!(cluster.apply(batch("seen", 1, 20_000..21_000)), Ok(Version(3)));
+}
+
 #[tokio::test]
 async fn a_follower_that_reads_many_entries_at_once_keeps_nothing_of_a_group_that_is_void_halfway()
 {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::{Layout, Version};
+use skyweave_ledger::{Layout, Sketch, Version};
 
 /// A catalog, as far as one who may write to it needs to know it. It has none of the rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +17,9 @@ pub struct Recipient {
     /// The keys of its latest batches that are not retracted, newest first. A caller who may not read
     /// the catalog gets only those that are a [`KeyOfRows`].
     pub latest_keys: Vec<String>,
+    /// A few hashes of each of those batches that came without a key.
+    #[serde(default)]
+    pub sketches: Vec<(String, Sketch)>,
 }
 
 /// The key of a batch that came without one, which its sender has made from its rows.

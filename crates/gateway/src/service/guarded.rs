@@ -459,7 +459,7 @@ impl Service for Guarded {
             state.check_use(&self.who, &catalog, Use::Write)?;
         }
         let Some(found) = state.catalogs.get(&catalog) else { return Ok(None) };
-        let mut recipient = as_recipient(found, state.version(), most_keys);
+        let mut recipient = as_recipient(&state, found, most_keys);
         if !state.shows(&self.who, &catalog, state.version()) {
             recipient.latest_keys.retain(|key| KeyOfRows::parse(key).is_some());
         }

@@ -183,10 +183,7 @@ impl Service for Gateway {
         most_keys: u16,
     ) -> Result<Option<Recipient>> {
         let state = self.view.latest().await?;
-        Ok(state
-            .catalogs
-            .get(&catalog)
-            .map(|found| as_recipient(found, state.version(), most_keys)))
+        Ok(state.catalogs.get(&catalog).map(|found| as_recipient(&state, found, most_keys)))
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

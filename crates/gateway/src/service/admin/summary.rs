@@ -1,6 +1,6 @@
 //! What a catalog comes to at the latest version.
 
-use skyweave_ledger::{Catalog, Catalogs, Version};
+use skyweave_ledger::{Catalog, Catalogs, State};
 use skyweave_protocol::{CatalogSummary, Recipient};
 
 pub(crate) fn summarise(catalog: &Catalog, all: &Catalogs) -> CatalogSummary {
@@ -28,9 +28,15 @@ pub(crate) fn shown_rows(catalog: &Catalog) -> u64 {
     catalog.rows_shown(catalog.totals(), catalog.last_changed())
 }
 
-pub(crate) fn as_recipient(catalog: &Catalog, version: Version, most_keys: u16) -> Recipient {
+pub(crate) fn as_recipient(state: &State, catalog: &Catalog, most_keys: u16) -> Recipient {
     let latest = catalog.unfiled_records().rev();
     let shown = latest.filter(|record| !catalog.is_retracted(record.batch.version));
-    let latest_keys = shown.take(most_keys.into()).map(|record| record.key.to_string()).collect();
-    Recipient { version, created: catalog.created, layout: catalog.layout.clone(), latest_keys }
+    let (mut latest_keys, mut sketches) = (Vec::new(), Vec::new());
+    for record in shown.take(most_keys.into()) {
+        latest_keys.push(record.key.to_string());
+        let sketch = state.sketch_of(catalog, record.batch.version);
+        sketches.extend(sketch.map(|sketch| (record.key.to_string(), sketch)));
+    }
+    let (version, layout) = (state.version(), catalog.layout.clone());
+    Recipient { version, created: catalog.created, layout, latest_keys, sketches }
 }
