@@ -412,3 +412,22 @@ def test_a_sparse_catalog_gets_about_the_probabilities_of_its_true_density(
     )
     assert np.mean(stored) == pytest.approx(np.mean(known), abs=0.015)
     np.testing.assert_allclose(stored, sent, 1e-6)
+
+
+@pytest.mark.parametrize("is_stored", [True, False])
+def test_a_condition_weighs_a_sparse_catalog_as_if_it_had_only_those_rows(sky, name, is_stored):
+    left, right, error = sparse_sky(0.5, 1)
+    left = {column: rows[:300] for column, rows in left.items()}
+    passing = {column: rows[:300] for column, rows in right.items()}
+    if is_stored:
+        sky.ingest(name, right, error=0.1)
+    asked = {"sigma": 4, "error": error, "prior": Prior(0.5), "find": "best"}
+    whole = {} if is_stored else {"right_error": 0.1}
+    alone, tested = (
+        pairs.to_arrow().sort_by("left_id")["p_match"].to_numpy()
+        for pairs in (
+            sky.match(left, passing, right_error=0.1, **asked),
+            sky.match(left, name if is_stored else right, where="right.id < 300", **whole, **asked),
+        )
+    )
+    assert len(alone) > 250 and tested == pytest.approx(alone)

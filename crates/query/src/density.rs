@@ -21,9 +21,11 @@ impl Plan {
         let own = Cell::containing(cell.keys().start, cell.order().min(order));
         let (are_tested, mut widest) = (self.tests_right_rows(), own);
         for larger in own.ancestors().rev() {
-            if larger.order() < prior.coarsest_order(are_tested)
-                || !are_tested && self.surely_has_enough_rows(widest)
-            {
+            let is_last = || match (are_tested, Prior::LAST_TESTED) {
+                (true, (order, rows)) => widest.order() <= order && self.surely_has(rows, widest),
+                (false, _) => self.surely_has(Prior::ENOUGH_ROWS, widest),
+            };
+            if larger.order() < prior.coarsest_order() || is_last() {
                 break;
             }
             widest = larger;
@@ -35,14 +37,14 @@ impl Plan {
         self.task.filters(Side::Right).next().is_some()
     }
 
-    fn surely_has_enough_rows(&self, area: Cell) -> bool {
+    fn surely_has(&self, least_rows: u64, area: Cell) -> bool {
         let (segments, mut rows) = (&self.sources[Side::Right as usize].segments, 0);
         segments.cut_overlapping(area).filter(|of| area.contains(of.cell)).any(|segment| {
             let slices = self.slices(Side::Right, [segment].into_iter(), |of| of.cell.keys());
             if slices.iter().any(|slice| slice.shown.is_none()) {
                 rows += u64::from(segment.home_rows);
             }
-            rows >= Prior::ENOUGH_ROWS
+            rows >= least_rows
         })
     }
 
@@ -75,6 +77,7 @@ impl Plan {
             }
         }
         widening.table_rows = self.count_right_rows(Crowding::MOST_ROWS_OF_TINY_FIELDS);
+        widening.counts_far_with_a_condition = true;
         right[0].usage = Some(Arc::new(Usage::Widened(widening)));
     }
 

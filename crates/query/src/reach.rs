@@ -67,6 +67,10 @@ pub struct Widening {
     pub(crate) rows_counted: Vec<u64>,
     /// For a prior, about how many rows the right table has. The count stops once they are many.
     pub(crate) table_rows: u64,
+    /// For a prior, whether the slices go beyond order 5 if the right rows have a condition. Those
+    /// that release 0.6 plans do not.
+    #[serde(default)]
+    pub(crate) counts_far_with_a_condition: bool,
 }
 
 impl Widening {
@@ -165,7 +169,15 @@ impl Reach {
             needs.into_iter().filter_map(listed).collect(),
             self.sides.each_ref().map(|side| side.targets),
         );
-        Widening { usual: self.usual(), outliers, targets, rows_counted: Vec::new(), table_rows: 0 }
+        let (rows_counted, table_rows, counts_far_with_a_condition) = Default::default();
+        Widening {
+            usual: self.usual(),
+            outliers,
+            targets,
+            rows_counted,
+            table_rows,
+            counts_far_with_a_condition,
+        }
     }
 
     /// How far apart a row of `side` with `our` extent and a partner with `their` extent may be stored.

@@ -140,7 +140,7 @@ impl Crowding {
         pixel: Cell,
         keys: impl IntoIterator<Item = Key>,
         coarsest_order: u8,
-        count: impl FnMut(Cell) -> Result<u64>,
+        count: impl FnMut(Cell) -> Result<Option<u64>>,
     ) -> Result<Self> {
         let ends = pixel.keys();
         let mut edges = Vec::from_iter([ends.start].into_iter().chain(keys).chain([ends.end]));

@@ -12,29 +12,27 @@ use crate::{Cell, Prior};
 /// A pixel is not an even part of a larger one if so many rows, or so few, have less than this chance.
 const LEAST_CHANCE: f64 = 1.0 / 40.0;
 
-/// With a condition, every row of the larger pixel must be tested, and a dense catalog has millions.
-const COARSEST_ORDER_WITH_A_CONDITION: u8 = 5;
-
 impl Prior {
     /// So many rows give their pixel's density to about a quarter.
     pub const ENOUGH_ROWS: u64 = 16;
 
-    /// The order of the largest pixels in which rows may be counted, if they are `tested` by a
-    /// condition or not. Whoever has chosen an order gets that one.
-    pub fn coarsest_order(&self, are_tested: bool) -> u8 {
-        match self.order {
-            Self::USUAL_ORDER if are_tested => COARSEST_ORDER_WITH_A_CONDITION,
-            Self::USUAL_ORDER => 0,
-            chosen => chosen,
-        }
+    /// With a condition, every row of a larger pixel must be tested, and a dense catalog has millions.
+    /// So a pixel of this order or below is the last to be counted if it has so many rows, passing or not.
+    pub const LAST_TESTED: (u8, u64) = (5, 1 << 14);
+
+    /// The order of the largest pixels in which rows may be counted. Whoever has chosen an order gets that one.
+    pub fn coarsest_order(&self) -> u8 {
+        if self.order == Self::USUAL_ORDER { 0 } else { self.order }
     }
 }
 
 /// The rows per square degree around `pixel`, unless that is best measured in the pixel itself.
+///
+/// `count` gives the rows of a larger pixel, unless they are too dear to count.
 pub(crate) fn density_around(
     (pixel, rows): (Cell, u64),
     coarsest_order: u8,
-    mut count: impl FnMut(Cell) -> Result<u64>,
+    mut count: impl FnMut(Cell) -> Result<Option<u64>>,
 ) -> Result<Option<f64>> {
     // The candidate is left out of each count, for it would be there at any density.
     let mut others = vec![rows.saturating_sub(1)];
@@ -42,7 +40,7 @@ pub(crate) fn density_around(
         if others.last().is_some_and(|last| last + 1 >= Prior::ENOUGH_ROWS) {
             break;
         }
-        let all = count(larger)?.saturating_sub(1);
+        let Some(all) = count(larger)?.map(|all| all.saturating_sub(1)) else { break };
         let mut parts = others.iter().rev().zip(1..);
         if !parts.all(|(&part, steps)| is_even(part, all, 0.25_f64.powi(steps))) {
             break;

@@ -208,15 +208,16 @@ impl Job<'_> {
         if let Some(density) = prior.density {
             return Ok(vec![(density, None); keys.len()]);
         }
-        let mut counter = Counter { job: self, runs: BTreeMap::new(), counts: BTreeMap::new() };
-        let coarsest = prior.coarsest_order(self.task.filters(Side::Right).next().is_some());
+        let (runs, counts, untested) = Default::default();
+        let mut counter = Counter { job: self, runs, counts, untested };
         let mut densities = Vec::new();
         for keys in keys.chunk_by(|a, b| pixel_of(a) == pixel_of(b)) {
             self.segments.check_wanted()?;
             let pixel = pixel_of(&keys[0]);
             if prior.looks_for_holes() {
                 let inside = Vec::from_iter(counter.keys_in(pixel)?);
-                let crowding = Crowding::of(pixel, inside, coarsest, |it| counter.count(it))?;
+                let count = |larger| counter.count_around(pixel, larger);
+                let crowding = Crowding::of(pixel, inside, prior.coarsest_order(), count)?;
                 let tiny_field = crowding.tiny_field(self.widening()?.table_rows);
                 densities.extend(keys.iter().map(|&key| (crowding.density_at(key), tiny_field)));
             } else {
@@ -234,13 +235,14 @@ struct Counter<'j, 'a> {
     /// For each order that has been asked about, the rows that its pixels may have.
     runs: BTreeMap<u8, Vec<Rc<Run<'a>>>>,
     counts: BTreeMap<Cell, u64>,
+    /// Those before any condition.
+    untested: BTreeMap<Cell, u64>,
 }
 
-impl Counter<'_, '_> {
-    /// The keys of the rows in `pixel` that the ledger has not counted.
-    fn keys_in(&mut self, pixel: Cell) -> Result<impl Iterator<Item = Key>> {
+impl<'a> Counter<'_, 'a> {
+    fn runs_of(&mut self, pixel: Cell) -> Result<&[Rc<Run<'a>>]> {
         let Job { left, right, .. } = self.job;
-        let runs = match self.runs.entry(pixel.order()) {
+        Ok(match self.runs.entry(pixel.order()) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
                 let slices = right.slices.iter().enumerate();
@@ -249,11 +251,40 @@ impl Counter<'_, '_> {
                 let runs = counted.map(|(number, _)| right.run_near(number, left.points(), width));
                 new.insert(runs.collect::<Result<_>>()?)
             }
-        };
-        Ok(runs.iter().map(|run| run.points()).flat_map(move |points| {
+        })
+    }
+
+    /// The keys of the rows in `pixel` that the ledger has not counted.
+    fn keys_in(&mut self, pixel: Cell) -> Result<impl Iterator<Item = Key>> {
+        Ok(self.runs_of(pixel)?.iter().map(|run| run.points()).flat_map(move |points| {
             let rows = rows_in(points.keys, pixel.keys());
             rows.filter(move |&row| points.is_selected(row)).map(move |row| points.keys[row])
         }))
+    }
+
+    /// The rows of a `larger` pixel around a left row's own, unless [too many](Prior::LAST_TESTED) would be tested.
+    fn count_around(&mut self, own: Cell, larger: Cell) -> Result<Option<u64>> {
+        let (order, most_rows) = Prior::LAST_TESTED;
+        let last = Cell::containing(own.keys().start, larger.order() + 1);
+        let is_too_dear = last.order() <= order
+            && self.job.task.filters(Side::Right).next().is_some()
+            && (!self.job.widening()?.counts_far_with_a_condition
+                || self.count_untested(last)? >= most_rows);
+        (!is_too_dear).then(|| self.count(larger)).transpose()
+    }
+
+    fn count_untested(&mut self, pixel: Cell) -> Result<u64> {
+        if let Some(&rows) = self.untested.get(&pixel) {
+            return Ok(rows);
+        }
+        let mut rows = 0;
+        for run in self.runs_of(pixel)? {
+            let (inside, mut shown) = (rows_in(run.points().keys, pixel.keys()), None);
+            run.keep_shown(&mut shown)?;
+            rows += inside.filter(|&row| shown.as_ref().is_none_or(|it| it[row])).count() as u64;
+        }
+        self.untested.insert(pixel, rows);
+        Ok(rows)
     }
 
     fn count(&mut self, pixel: Cell) -> Result<u64> {

@@ -71,7 +71,9 @@ pub(super) fn densities(
             return count(pixel).map(|rows| prior.mean_density(rows));
         }
         let crowding = known.entry(pixel).or_insert_with(|| {
-            Crowding::of(pixel, inside(pixel).to_vec(), prior.coarsest_order(false), count)
+            Crowding::of(pixel, inside(pixel).to_vec(), prior.coarsest_order(), |it| {
+                count(it).map(Some)
+            })
         });
         crowding.as_ref().map(|crowding| crowding.density_at(key)).map_err(Clone::clone)
     };
