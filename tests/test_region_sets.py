@@ -292,3 +292,16 @@ def test_the_command_line_puts_regions_and_matches_with_them(maps, tmp_path):
     assert len(pq.read_table(tmp_path / "none/watch.parquet")) == 0
     with skyweave.open(tmp_path / "copy") as sky:
         assert sorted(sky.search("watch").to_arrow()["kind"].to_pylist()) == ["map", "plain"]
+
+
+@pytest.mark.parametrize("elsewhere", [0, 1e-30, 1e-5])
+def test_a_map_that_is_even_in_a_circle_holds_that_circle(sky, name, tmp_path, elsewhere):
+    def even(rows):
+        return np.where(bump(rows, 150, 20, 20) > 0.5, 1, elsewhere)
+
+    burst = sky_maps.flat(tmp_path / "burst.fits", even)
+    sky.put_regions(name, {"burst": burst.path})
+    is_inside = even(sky_maps.centres(5))[sky_maps.pixels_of(ALERTS, 5)] == 1
+    for level in 0.1, 0.9:
+        held = sky.match(ALERTS, name, Within(level)).to_arrow()["left_id"].to_pylist()
+        assert sorted(held) == sorted(ALERTS["id"].filter(is_inside).to_pylist()) != []

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from skyweave import MOC, Box, Cone, InvalidInput, Polygon
-from tests import brute_force
+from tests import brute_force, sky_maps
 from tests.brute_force import assert_same, separations_arcsec, vectors
 from tests.skies import all_sky, crowds, rows_of
 
@@ -39,6 +39,7 @@ CASES = {
     "polygon": (Polygon(TRIANGLE), in_triangle()),
     "clockwise polygon": (Polygon(np.array(TRIANGLE[::-1]) * u.deg), in_triangle()),
     "MOC of text": (MOC("2/10-12 100 191"), IN_COVERAGE),
+    "MOC of text that says it is of space": (MOC("s2/10-12 100 191"), IN_COVERAGE),
     "MOC of cells": (MOC(np.array([10, 11, 12, 100, 191]), order=2), IN_COVERAGE),
     "MOC of ranges": (MOC(COVERAGE.to_depth29_ranges.tolist()), IN_COVERAGE),
     "MOC of mocpy": (MOC(COVERAGE), IN_COVERAGE),
@@ -86,3 +87,18 @@ def test_a_polygon_that_is_not_simple_is_refused_in_python_and_in_sql(sky, stars
     test = f"in_polygon(ra, dec, {', '.join(map(str, np.ravel(vertices)))})"
     with pytest.raises(InvalidInput, match="crosses or touches itself"):
         sky.sql(f"SELECT id FROM {stars} WHERE {test}").count()
+
+
+@pytest.mark.parametrize(
+    ("form", "values", "cards"),
+    [
+        ("J", COVERAGE.to_depth29_ranges.ravel() // 4**16, {"ORDERING": "RANGE"}),
+        ("I", COVERAGE.to_depth29_ranges.ravel() // 4**24, {"ORDERING": "RANGE"}),
+        ("J", [*COVERAGE.uniq_hpx, 0, 0], {"ORDERING": "NUNIQ", "MOCTOOL": "CDSjavaAPI-6.1"}),
+    ],
+)
+def test_a_moc_file_is_read_as_the_tools_of_cds_write_it(
+    sky, stored, tmp_path, form, values, cards
+):
+    path = sky_maps.write(tmp_path / "a.fits", [("CELLS", form, np.array(values, "i8"))], **cards)
+    assert sky.search(stored(STARS), MOC(path)).count() == IN_COVERAGE.sum()

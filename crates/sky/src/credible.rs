@@ -15,6 +15,10 @@ const MOST_STEPS: usize = 13_000_000;
 /// A map whose total is further than this from 1 has another unit, or lacks a part of the sky.
 const LARGEST_ERROR_OF_TOTAL: f64 = 0.01;
 
+/// A region that would be empty, or would lack more than this of the probability that was asked for,
+/// also gets the next pixels. Those have much between them, as when a map is even inside an error circle.
+const LARGEST_SHORTFALL: f64 = 0.2;
+
 /// The pixels of a map, as they are read in order of key. Neighbours of equal density share a step.
 pub struct Densities {
     /// The first key of each step, and its density.
@@ -70,11 +74,23 @@ impl Densities {
         let mut densest_first = Vec::from_iter(0..steps.len());
         densest_first.sort_unstable_by(|&a, &b| steps[b].1.total_cmp(&steps[a].1));
         let (mut levels, mut total) = (vec![0.0; steps.len()], 0.0);
+        let mut last_leap: &[usize] = &[];
         for tied in densest_first.chunk_by(|&a, &b| steps[a].1 == steps[b].1) {
             let keys: u64 = tied.iter().map(|&step| end_of(step) - steps[step].0).sum();
+            let denser = total;
             total += steps[tied[0]].1 * (keys as f64 * key_area);
+            if total - denser > LARGEST_SHORTFALL {
+                last_leap = tied;
+            }
             // Rounding must not leave any place out of the level 1.
             tied.iter().for_each(|&step| levels[step] = total.min(1.0));
+        }
+        // If those pixels take the total to its end, one bit tells them from the sky that adds nothing.
+        if let (Some(&leap), Some(&faintest)) = (last_leap.last(), densest_first.last())
+            && leap != faintest
+            && levels[leap] == levels[faintest]
+        {
+            last_leap.iter().for_each(|&step| levels[step] = f64::next_down(levels[step]));
         }
         if (total - 1.0).abs() > LARGEST_ERROR_OF_TOTAL {
             return Err(invalid!(
@@ -136,10 +152,23 @@ impl CredibleMap {
         Self { edges, levels }
     }
 
-    /// Only the places whose levels are no more than `most`.
+    /// Only the places whose levels are no more than `most` and, if those have [too little](LARGEST_SHORTFALL)
+    /// of the probability, the next ones. That never makes it the whole sky.
     pub(crate) fn up_to(&self, most: f64) -> Self {
-        let levels = self.levels.iter().map(|&it| if it <= most { it } else { f64::INFINITY });
-        Self::of_steps(self.edges.iter().copied().zip(levels), self.edges[self.levels.len()])
+        let (all, end) = (self.levels.iter().copied(), self.edges[self.levels.len()]);
+        let highest = all.clone().fold(0.0, f64::max);
+        let held = all.clone().filter(|&it| it <= most).fold(0.0, f64::max);
+        let next = all.clone().filter(|&it| it > most).fold(highest, f64::min);
+        // One piece of a large map does not know the levels of the others.
+        let is_short =
+            (self.edges[0]..end) == EVERY_KEY && (held == 0.0 || most - held > LARGEST_SHORTFALL);
+        let most = if is_short && next < highest { next } else { most };
+        let levels = all.map(|level| match level {
+            _ if level > most => f64::INFINITY,
+            _ if level.next_up() == highest => highest,
+            _ => level,
+        });
+        Self::of_steps(self.edges.iter().copied().zip(levels), end)
     }
 
     /// The same places, in maps that have no more than so many `steps`.

@@ -42,7 +42,19 @@ pub fn read_moc(path: &Path) -> Result<Vec<Range<Key>>> {
     }
     if keyword("ORDERING") == Some("RANGE") {
         let (ranges, []) = numbers.as_chunks() else { return Err(refusal("a range has no end")) };
-        return Ok(ranges.iter().map(|&[start, end]| start..end).collect());
+        // Ranges count the finest cells that their integers have room for.
+        let order = match table.schema().field(0).data_type().primitive_width() {
+            Some(8) => Cell::DEEPEST_ORDER,
+            Some(4) => 13,
+            Some(2) => 5,
+            _ => return Err(refusal("its ranges do not have 16, 32 or 64 bits")),
+        };
+        let key = |cell: u64| cell.saturating_mul(Cell::containing(0, order).keys().end);
+        return Ok(ranges.iter().map(|&[start, end]| key(start)..key(end)).collect());
+    }
+    // That library fills its table up with zeros. In any other file they may be a part that was lost.
+    if keyword("MOCTOOL").is_some_and(|tool| tool.starts_with("CDSjavaAPI")) {
+        numbers.retain(|&unique| unique != 0);
     }
     if numbers.iter().any(|&unique| unique < 4) {
         return Err(refusal("a cell is below 4"));

@@ -96,6 +96,8 @@ fn united<Index: Copy + Ord>(mut ranges: Vec<Range<Index>>) -> Vec<Range<Index>>
 pub(super) fn parse(text: &str) -> Result<Vec<Range<Key>>> {
     let mut order = None;
     let mut ranges = Vec::new();
+    // Version 2 of the standard may say that it is a MOC of space, and not of time.
+    let text = text.trim_start().strip_prefix('s').unwrap_or(text);
     for word in text.split(|c: char| c.is_whitespace() || c == ',').filter(|word| !word.is_empty())
     {
         let unreadable =
