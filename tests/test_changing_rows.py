@@ -298,6 +298,26 @@ def test_a_name_that_is_used_again_has_none_of_the_old_withdrawals(sky, name):
     assert [sky.search(name, at=at).count() for at in (version, None)] == [1100, 1200]
 
 
+@pytest.mark.parametrize(
+    ("text", "left"),
+    [
+        ("ZTF26aaa\nO'Brien\n", None),
+        ("O'Brien\nZTF26aaa\n", None),
+        ("bogus\nZTF26aaa\nO'Brien\n", ["ZTF26aab"]),
+        ("id\nZTF26aaa\n\nO'Brien\n", ["ZTF26aab"]),
+    ],
+)
+def test_no_name_in_a_list_of_ids_is_taken_for_its_header(tmp_path, text, left):
+    names = ["O'Brien", "ZTF26aaa", "ZTF26aab"]
+    (tmp_path / "ids.csv").write_text(text)
+    with skyweave.open(tmp_path / "sky") as sky:
+        sky.ingest("stars", {"id": names, "ra": [1.0] * 3, "dec": [1.0] * 3})
+        line = [BINARY, "withdraw", "stars", "--ids-from", "ids.csv", "--store", "sky"]
+        done = subprocess.run(line, capture_output=True, text=True, cwd=tmp_path)
+        assert ("may be an id" in done.stderr) == (left is None)
+        assert sorted(sky.search("stars").to_arrow()["id"].to_pylist()) == (left or names)
+
+
 def test_what_the_commands_change_is_backed_up_and_served(tmp_path):
     def run(*arguments, store="sky"):
         line = [BINARY, *map(str, arguments), "--store", tmp_path / store]

@@ -28,6 +28,8 @@ pub struct Opening {
     pub nulls: Vec<NullValue>,
     /// Columns of a text table that hold text, whatever their values look like.
     pub as_text: Vec<String>,
+    /// Whether it is a list in which no value can be missing, so that a blank line is never a row.
+    pub is_list: bool,
 }
 
 /// A value that stands for a missing one, written as `-999`, or as `mag=99` for one column.

@@ -94,6 +94,7 @@ impl Names {
             hdu: self.hdu.clone(),
             nulls: nulls.collect(),
             as_text: self.as_text.clone().unwrap_or_default(),
+            is_list: false,
         }
     }
 }

@@ -22,6 +22,7 @@ impl ReadingOptions {
             hdu: own.hdu.or_else(|| self.hdu.clone()),
             nulls: [own.nulls, self.null.clone()].concat(),
             as_text: [own.as_text, self.as_text.clone()].concat(),
+            ..own
         }
     }
 }

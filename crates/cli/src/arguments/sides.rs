@@ -118,7 +118,7 @@ impl SideOptions {
             Side::Left => (&self.left_hdu, &self.left_null, &self.left_as_text),
             Side::Right => (&self.right_hdu, &self.right_null, &self.right_as_text),
         };
-        Opening { hdu: hdu.clone(), nulls: nulls.clone(), as_text: as_text.clone() }
+        Opening { hdu: hdu.clone(), nulls: nulls.clone(), as_text: as_text.clone(), is_list: false }
     }
 
     fn own_stated(&self, side: Side) -> Stated {

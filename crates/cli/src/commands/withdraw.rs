@@ -2,11 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use skyweave_client::{Call, Opening, RowIds, Table, open_table};
-use skyweave_error::{Result, invalid};
+use skyweave_batch::names_an_id;
+use skyweave_client::{Call, Condition, Opening, Query, RowIds, Sky, Source, Table, open_table};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::Layout;
 
 use super::change::Options;
 use crate::signals;
+use crate::watch::Watch;
 
 const EXAMPLES: &str = "\
 If any of the ids has no row, nothing is withdrawn, and the command fails with exit code 3.
@@ -42,7 +45,18 @@ impl Withdraw {
             Some(path) => {
                 let layout = sky.layout_to_join(&catalog, watch.call())?;
                 let id = layout.as_ref().and_then(|layout| layout.role_names()).map(|[id, ..]| id);
-                ids_in(&path, id, watch.call())?
+                let table = ids_in(&path, id, watch.call())?;
+                if let Some(layout) = &layout
+                    && let Some(first) = doubtful_header(&table, layout)
+                    && may_be_an_id(&first, &sky, (&catalog, layout), &watch)?
+                {
+                    return Err(invalid!(
+                        "{} must begin with the name of its column, but '{first}' may be an id; put a line with '{}' above it",
+                        path.display(),
+                        id.unwrap_or_default()
+                    ));
+                }
+                table
             }
             None => RowIds::Text(ids).into_table()?,
         };
@@ -55,7 +69,7 @@ impl Withdraw {
 
 /// The ids in the table at `path`, for a catalog that has its own in the column `id`.
 fn ids_in(path: &Path, id: Option<&str>, call: Call) -> Result<Table> {
-    let table = open_table(path, Opening::default(), call)?;
+    let table = open_table(path, Opening { is_list: true, ..Opening::default() }, call)?;
     let schema = table.schema();
     match id.filter(|id| schema.index_of(id).is_ok()) {
         Some(id) => table.select(&[id]),
@@ -65,5 +79,34 @@ fn ids_in(path: &Path, id: Option<&str>, call: Call) -> Result<Table> {
             path.display(),
             id.unwrap_or_default()
         )),
+    }
+}
+
+/// The first line of a text `table` of ids, unless that is the name that the catalog has for them.
+fn doubtful_header(table: &Table, layout: &Layout) -> Option<String> {
+    let (schema, [id, ..]) = (table.schema(), layout.role_names()?);
+    let header = schema.fields().first()?.name();
+    (table.has_guessed_types() && header != id).then(|| header.clone())
+}
+
+/// Whether a row of `catalog` has `word` for its id, as far as this caller can see.
+fn may_be_an_id(
+    word: &str,
+    sky: &Sky,
+    (catalog, layout): (&str, &Layout),
+    watch: &Watch,
+) -> Result<bool> {
+    let id = layout.schema.field(layout.id);
+    if !id.data_type().is_string() {
+        return Ok(word.parse::<i128>().is_ok());
+    }
+    let sql = format!("\"{}\" = '{}'", id.name().replace('"', "\"\""), word.replace('\'', "''"));
+    let search = Query {
+        conditions: vec![Condition { sql, side: None }],
+        ..Query::search(Source::Catalog(catalog.into()))
+    };
+    match sky.query(search, Vec::new(), watch.call()).and_then(|rows| rows.count(watch.call())) {
+        Err(Error::Denied(_) | Error::NotFound(_)) => Ok(!names_an_id(word)),
+        rows => Ok(rows? > 0),
     }
 }

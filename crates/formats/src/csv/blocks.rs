@@ -216,7 +216,10 @@ impl Sheet {
     /// DuckDB, Polars and Arrow write a null so in a CSV of one column. They write no comments.
     pub(super) fn blank_row_in(&self, block: &Block) -> Option<(u64, bool)> {
         let Layout { names, comments, is_ruled, .. } = &self.layout;
-        let is_plain = || ["csv", "tsv"].contains(&&*crate::format::extension(&self.file.path));
+        let is_plain = || {
+            ["csv", "tsv"].contains(&&*crate::format::extension(&self.file.path))
+                && !self.file.opening.is_list
+        };
         if names.len() > 1 || !comments.is_empty() || *is_ruled || !is_plain() {
             return None;
         }
