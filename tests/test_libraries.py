@@ -6,6 +6,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
+import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -90,6 +91,29 @@ def test_nor_does_one_that_the_caller_has_closed(sky, name, connection):
     connection.sql("SELECT 1").fetchall()
     with pytest.raises(InvalidInput, match="has no batch"):
         sky.ingest(name, reader)
+
+
+@pytest.mark.skipif(not IS_OLD_DUCKDB, reason="DuckDB 2 refuses the second query")
+def test_nor_does_one_that_another_thread_cuts_off_pass_for_whole(sky, name, connection):
+    reader = reader_of(stars_in(connection, MANY))
+
+    def batches():
+        for batch in reader:
+            yield batch
+            pool.submit(lambda: connection.sql("SELECT 1").fetchall()).result()
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        with pytest.raises(InvalidInput, match="ends on a full batch"):
+            sky.ingest(name, pa.RecordBatchReader.from_batches(reader.schema, batches()))
+        assert count(sky, a=reader_of(stars_in(connection, MANY))) == MANY
+        assert count(sky, a=pa.table({"id": range(500)}).to_reader(100)) == 500
+
+
+def test_a_frame_may_have_the_big_endian_columns_of_a_fits_file(sky):
+    frame = pd.DataFrame({"id": np.array([1, 2], ">i8"), "mag": np.array([1.5, 2], ">f4")})
+    rows = sky.sql("SELECT * FROM t ORDER BY id", tables={"t": frame}).to_arrow()
+    assert rows.to_pydict() == {"id": [1, 2], "mag": [1.5, 2]} and not frame["id"].dtype.isnative
 
 
 @pytest.mark.skipif(not IS_OLD_DUCKDB, reason="a relation of DuckDB 2 keeps no result")

@@ -13,6 +13,7 @@ _MOST_ROWS_COPIED = 10_000
 
 def table_of_frame(frame: Any) -> pa.Table:
     """A named index becomes a column, and any other is left out."""
+    frame = _in_native_order(frame)
     if named := [name for name in frame.index.names if name is not None and name not in frame]:
         frame = frame.reset_index(named)
     names = frame.columns.to_list()
@@ -31,6 +32,18 @@ def table_of_frame(frame: Any) -> pa.Table:
     return pa.Table.from_arrays([arrays[place] for place in range(len(names))], schema=schema)
 
 
+def _in_native_order(frame: Any) -> Any:
+    """Columns from a FITS file are big-endian, which pyarrow refuses."""
+    import numpy as np
+
+    kinds = enumerate(frame.dtypes.to_list())
+    if swapped := [(at, it) for at, it in kinds if isinstance(it, np.dtype) and not it.isnative]:
+        frame = frame.copy(deep=False)
+        for place, kind in swapped:
+            frame.isetitem(place, frame.iloc[:, place].to_numpy().astype(kind.newbyteorder("=")))
+    return frame
+
+
 def _numbers_in(frame: Any) -> dict[int, pa.Array]:
     """The columns of NumPy's own numbers and flags, by their places.
 
@@ -41,7 +54,7 @@ def _numbers_in(frame: Any) -> dict[int, pa.Array]:
 
     alike = defaultdict(list)
     for place, kind in enumerate(frame.dtypes.to_list()):
-        if isinstance(kind, np.dtype) and kind.kind in "biuf" and kind.isnative:
+        if isinstance(kind, np.dtype) and kind.kind in "biuf":
             alike[kind].append(place)
     arrays = {}
     for kind, places in alike.items():

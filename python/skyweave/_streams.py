@@ -9,7 +9,9 @@ DuckDB before 2.0 also ends a stream early, with no error, once its connection r
 
 import json
 import sys
+import threading
 import weakref
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
@@ -42,21 +44,47 @@ def is_relation(table: object) -> bool:
 
 
 def of_reader(argument: str, reader: pa.RecordBatchReader) -> pa.RecordBatchReader:
-    """The same rows. Nothing shows whether a reader is DuckDB's, but one it closed is empty."""
+    """The same rows, unless the reader may be one that DuckDB 1 has closed.
+
+    One that was closed beforehand is empty. If another thread closes it, DuckDB fills the batch
+    that it is making with repeated rows, and gives no more. So only a short batch proves the end.
+    """
+    has_company = any(
+        thread is not threading.current_thread() and not thread.name.startswith("skyweave-")
+        for thread in threading.enumerate()
+    )
 
     def unless_closed() -> Iterator[pa.RecordBatch]:
-        batch = None
+        batch, lengths = None, Counter[int]()
         for batch in reader:
+            lengths[len(batch)] += 1
             yield batch
         if batch is None:
             raise InvalidInput(
                 f"the stream given as {argument} has no batch, as when DuckDB 1 has closed it to "
                 "run another query; pass the relation itself or, if no rows are meant, a table"
             )
+        if has_company and _is_from_another_library(batch) and _may_all_be_full(lengths):
+            raise InvalidInput(
+                f"the stream given as {argument} ends on a full batch, as when another thread's "
+                "query has made DuckDB 1 close it; pass the relation itself, or a table"
+            )
 
     if not _has_old_duckdb():
         return reader
     return pa.RecordBatchReader.from_batches(reader.schema, unless_closed())
+
+
+def _is_from_another_library(batch: pa.RecordBatch) -> bool:
+    """What pyarrow gets through Arrow's C interface is read-only, and part of no larger buffer."""
+    buffers = [it for column in batch.columns for it in column.buffers() if it]
+    return not any(it.is_mutable or it.parent is not None for it in buffers)
+
+
+def _may_all_be_full(lengths: Counter[int]) -> bool:
+    """Whether batches have one length that somebody may have asked for, such as 1,000 or 2,048."""
+    (length, count), *others = lengths.items()
+    return not others and (count > 1 or (length > 0 and 0 in (length % 100, length % 128)))
 
 
 def of_lazy_frame(argument: str, frame: Any) -> Any:
