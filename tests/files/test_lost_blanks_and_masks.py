@@ -28,3 +28,13 @@ def test_the_masked_elements_of_an_array_stay_masked_through_pandas(load, tmp_pa
     table = Table({"id": [1, 2], "ra": [1.0, 2.0], "dec": [1.0, 1.0], "mag": mags})
     table.write(path := tmp_path / "a.parquet")
     assert load(pd.read_parquet(path)).to_arrow()["mag"].to_pylist() == [[None, 1.0], [2.0, None]]
+
+
+def test_an_angle_and_a_column_density_are_two_units(read):
+    rows = read("a.txt", "ra dec err nh\ndeg deg arcsec cm-2\n10.0 20.0 3.0 4.0\n")
+    assert [field.metadata[b"unit"] for field in rows.schema][2:] == [b"arcsec", b"cm-2"]
+
+
+def test_small_words_above_capitals_are_a_header_under_any_title(read):
+    rows = read("a.csv", "# observed tiles\ntile,camera\nA,b\nC,d\n")
+    assert rows.to_pydict() == {"tile": ["A", "C"], "camera": ["b", "d"]}

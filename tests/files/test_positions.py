@@ -493,3 +493,9 @@ def test_means_of_sound_positions_are_not_doubted(sky):
         f"SELECT distance(p, q, x, y) AS d FROM ({means})",
     ):
         assert sky.sql(text, tables={"t": table}).to_arrow()["d"].to_pylist() == [0]
+
+
+def test_a_sky_in_order_of_ra_is_not_taken_for_hours_at_24_degrees(load):
+    ra = np.sort(np.append(np.arange(0.05, 360, 0.1), 24.0005))
+    dec = np.random.default_rng(0).uniform(-80, 80, len(ra))
+    assert load({"id": np.arange(len(ra)), "ra": ra, "dec": dec}).count() == len(ra)

@@ -122,6 +122,14 @@ def test_pandas_reads_long_ids_beside_nulls_exactly(sky, tmp_path):
     assert pq.read_table(path).equals(result.to_arrow())
 
 
+@pytest.mark.parametrize("first", [[], [4295806720], [5853498713190525696]])
+def test_pandas_keeps_long_ids_in_a_folder_whose_first_file_has_no_null(sky, tmp_path, first):
+    for night, ids in enumerate([first, [5853498713190525697, None]]):
+        table = pa.table({"partner": pa.array(ids, "int64")})
+        sky.sql("SELECT * FROM t", tables={"t": table}).write(tmp_path / f"{night}.parquet")
+    assert pd.read_parquet(tmp_path)["partner"].dropna().tolist() == [*first, 5853498713190525697]
+
+
 def test_pandas_is_told_of_no_type_that_would_spoil_a_column(sky, tmp_path):
     """Its other engine, fastparquet, makes each column the NumPy type that the note gives."""
     times = {

@@ -311,6 +311,9 @@ fn check_later_position(given: [&Field; 2], stored: [&Field; 2]) -> Result<()> {
     if unit_in_name(stored).is_none() { check_degrees(given) } else { check_noted_unit(given[0]) }
 }
 
+/// A value may be so far outside the range of its unit, because files round π.
+const ROUNDING: f64 = 1e-3;
+
 /// The least and the greatest RA and declination of some rows, with RA from -180 to 180.
 struct Extent {
     rows: u64,
@@ -334,7 +337,7 @@ impl Extent {
             let ra = if ra > 180.0 { ra - 360.0 } else { ra };
             all.include(&Self { rows: 1, ra: [ra; 2], dec: [dec; 2], easternmost: (table, row) });
             // Most tables show within a few rows that they are in degrees.
-            if ra.abs() > 24.0 {
+            if ra.abs() > 24.0 + ROUNDING {
                 break;
             }
         }
@@ -354,9 +357,8 @@ impl Extent {
     /// A small field in degrees may lie anywhere, so to lie within a range is not enough. The rows
     /// must also go nearly all the way round it.
     fn likely_unit(&self) -> Option<PositionUnit> {
-        // Files round π.
         let is_within = |[low, high]: [f64; 2], least: f64, most: f64| {
-            low >= least - 1e-3 && high <= most + 1e-3
+            low >= least - ROUNDING && high <= most + ROUNDING
         };
         let (width, height) = (self.ra[1] - self.ra[0], self.dec[1] - self.dec[0]);
         let is_hours =

@@ -64,6 +64,12 @@ pub(super) fn check_units_are_placed(
 /// Whether two fields may be one unit, as `km s-1` is, and so make up for a blank that left no field.
 fn has_split_unit(fields: &[Cow<str>], text: &str) -> bool {
     let is_padded = text.starts_with(' ') || text.trim_end().contains("  ");
+    // Nobody divides a length or an angle by an area.
+    let is_rate = |first: &str, next: &str| {
+        ["km", "m", "mas", "arcsec"].contains(&first)
+            && !next.starts_with("cm-")
+            && !next.starts_with("m-")
+    };
     fields.array_windows().any(|[first, next]| {
         let is_inverse = next.starts_with(char::is_alphabetic)
             && !next.contains([' ', '.', '/'])
@@ -72,7 +78,7 @@ fn has_split_unit(fields: &[Cow<str>], text: &str) -> bool {
             && first.starts_with(char::is_alphabetic)
             && !first.starts_with("deg")
             && text.contains(&format!("{first} {next}"))
-            && (is_padded || ["km", "m", "mas", "arcsec"].contains(&first.as_ref()))
+            && (is_padded || is_rate(first, next))
     })
 }
 

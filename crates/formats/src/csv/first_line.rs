@@ -63,6 +63,7 @@ pub(super) fn may_be_a_row(
             Sign::NameAmongWords => words.len() == first.len() && words != first,
             Sign::WordAboveNames => has_number || (words.len() == first.len() && words != first),
             Sign::WordAboveDigits => has_number,
+            Sign::Nothing if is_small_above_capitals(first, below) => has_number,
             Sign::Nothing => has_number || (words.len() >= first.len() && words != first),
         }
     };
@@ -107,6 +108,14 @@ fn sign_in(first: &[Cow<str>], below: &[Line]) -> Sign {
         _ if stands_out || below.is_empty() => Sign::Names,
         _ => Sign::NameAmongWords,
     }
+}
+
+/// Whether all of `first` is in small letters, and one column `below` it has a capital in each of several rows.
+fn is_small_above_capitals(first: &[Cow<str>], below: &[Line]) -> bool {
+    let has_capital = |field: &Cow<str>| field.contains(char::is_uppercase);
+    let has_capitals = |at| below.iter().all(|row| row.fields.get(at).is_some_and(has_capital));
+    let is_small = |word: &Cow<str>| is_word(word) && !is_placeholder(word) && !has_capital(word);
+    below.len() > 1 && first.iter().all(is_small) && (0..first.len()).any(has_capitals)
 }
 
 fn words_above_numbers<'a>(first: &'a [Cow<str>], below: &[Line]) -> impl Iterator<Item = &'a str> {

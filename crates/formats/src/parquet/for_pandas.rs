@@ -2,6 +2,9 @@
 //!
 //! pandas reads integers with nulls as doubles, unless its own metadata names one of its nullable
 //! types. Which columns have nulls is known only at the end, so the Arrow schema is written then too.
+//!
+//! Of a folder, pandas reads only the first file's note. So a column that may hold long ids is noted
+//! even if its nulls are all in other files.
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
@@ -11,29 +14,41 @@ use serde_json::{Value, json};
 
 const KEY: &str = "pandas";
 
-/// Which columns of a file have had an integer missing so far.
+/// Which columns of a file have had a missing integer so far, or a long one.
 pub(crate) struct NullableIntegers {
     schema: SchemaRef,
     are_nullable: Vec<bool>,
+    has_rows: bool,
 }
 
 impl NullableIntegers {
     pub(crate) fn new(schema: &SchemaRef) -> Self {
-        Self { schema: schema.clone(), are_nullable: vec![false; schema.fields().len()] }
+        let are_nullable = vec![false; schema.fields().len()];
+        Self { schema: schema.clone(), are_nullable, has_rows: false }
     }
 
     pub(crate) fn note(&mut self, batch: &RecordBatch) {
-        for (is_nullable, column) in self.are_nullable.iter_mut().zip(batch.columns()) {
-            *is_nullable |= column.data_type().is_integer() && column.null_count() > 0;
+        self.has_rows |= batch.num_rows() > 0;
+        let columns = self.schema.fields().iter().zip(batch.columns());
+        for (is_nullable, (field, column)) in self.are_nullable.iter_mut().zip(columns) {
+            let has_long = || {
+                let as_signed = |bits: &u64| bits.cast_signed().unsigned_abs();
+                let data = column.to_data();
+                data.buffer(0)[..data.len()].iter().any(|it| as_signed(it) > u32::MAX.into())
+            };
+            *is_nullable = *is_nullable
+                || column.data_type().is_integer() && column.null_count() > 0
+                || may_be_rounded(field) && has_long();
         }
     }
 
     /// What the footer is to say. pyarrow looks for the note in the Arrow schema, and others beside it.
     pub(crate) fn footer(&self) -> Vec<KeyValue> {
         let (mut schema, mut entries) = (Schema::clone(&self.schema), Vec::new());
-        if self.are_nullable.contains(&true) {
-            let columns = self.schema.fields().iter().zip(&self.are_nullable);
-            let columns = Vec::from_iter(columns.map(|(field, is)| describe(field, *is)));
+        let columns = self.schema.fields().iter().zip(&self.are_nullable);
+        let columns = columns.map(|(it, &is)| (it, is || !self.has_rows && may_be_rounded(it)));
+        if columns.clone().any(|(_, is_nullable)| is_nullable) {
+            let columns = Vec::from_iter(columns.map(|(field, is)| describe(field, is)));
             let note = json!({
                 "index_columns": [],
                 "column_indexes": [],
@@ -46,6 +61,11 @@ impl NullableIntegers {
         entries.push(KeyValue::new(ARROW_SCHEMA_META_KEY.into(), encode_arrow_schema(&schema)));
         entries
     }
+}
+
+/// Whether such a column could have both a null and an integer that no double holds.
+fn may_be_rounded(field: &Field) -> bool {
+    field.is_nullable() && matches!(field.data_type(), DataType::Int64 | DataType::UInt64)
 }
 
 /// Arrow spells the types of numbers as pandas spells its nullable ones, and NumPy has them in lower case.
