@@ -194,11 +194,11 @@ def test_padded_digits_keep_their_zeros_in_a_column_of_text(sky, name, tmp_path)
         return sky.ingest(name, tmp_path / "a.csv", key=key).version
 
     padded = "009", "1200", "950"
-    first = send("1", *padded)
+    first = send("1", "9", "1200")
     send("2", "B7")
     later = send("3", *padded)
     assert sorted(column(sky, name, "x", where="id = 3").to_pylist()) == list(padded)
-    assert (send("1", *padded), send("3", *padded)) == (first, later)
+    assert (send("1", "9", "1200"), send("3", *padded)) == (first, later)
 
 
 def test_the_command_evolves_and_replaces(tmp_path):

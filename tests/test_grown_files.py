@@ -170,3 +170,24 @@ def test_a_file_keeps_the_key_that_release_0_5_gave_it(sky, name, tmp_path):
     sky.retract(name, key)
     with pytest.raises(skyweave.Conflict, match=f"retracted as batch '{key}'"):
         sky.ingest(name, backward)
+
+
+@pytest.mark.parametrize("step", [5, 400])
+def test_a_sorted_file_that_has_grown_many_times_over_is_refused(sky, name, tmp_path, step):
+    path = tmp_path / "a.csv"
+    first = sky.ingest(name, write(path, range(4, 2400, step))).key
+    assert check_is_refused(sky, name, write(path, range(2400))) == first
+    assert sky.ingest(name, path, replaces=first).rows == sky.search(name).count() == 2400
+
+
+def test_codes_that_lost_their_zeros_do_not_become_other_codes(sky, name, tmp_path):
+    def night(number, codes):
+        rows = "".join(f"{10 * number + at},1,1,{code}\n" for at, code in enumerate(codes))
+        (path := tmp_path / f"{number}.csv").write_text("id,ra,dec,field\n" + rows)
+        return path
+
+    sky.ingest(name, night(0, ["1100", "1300"]))
+    sky.ingest(name, night(1, ["009", "1200"]))
+    with pytest.raises(skyweave.InvalidInput, match="leading zeros"):
+        sky.ingest(name, night(2, ["009", "A12"]), evolve=True)
+    assert sky.search(name, where="field = '009'").count() == 1

@@ -42,6 +42,13 @@ CONDITIONS = {
     "mag IS NULL": [3, 4],
     "half IS NOT NULL": [1, 2, 4],
     "isnan(wide)": [3],
+    "power(wide, 0) > 0": [1, 2],
+    "power(1, mag) > 0": [1, 2],
+    # To differ from a constant NaN is to have a value.
+    "wide != 'NaN'": [1, 2],
+    "'nan' > mag": [1, 2],
+    "wide NOT IN ('NaN', 21)": [1],
+    "NOT wide <> 'NaN'": [3, 4],
     # A constant has its column's precision.
     "mag = 17.3": [1],
     "half = 17.3": [1],
@@ -85,6 +92,8 @@ CONDITIONS = {
     "date BETWEEN '2025-06-01 06:00:00' AND '2025-06-03'": [2, 3],
     "date > TIMESTAMP '2025-06-01 06:00:00' AND date < DATE '2025-06-04'": [2, 3],
     "date + INTERVAL '1 day' = '2025-06-02'": [1],
+    "date >= DATE '2025-06-06' - 3": [3, 4],
+    "date + (1 + 1) = '2025-06-03'": [1],
     "t - TIMESTAMP '2025-06-01 12:00:00' < INTERVAL '1 day'": [1, 2],
     "abs(t - TIMESTAMP '2025-06-03 00:00:00') <= INTERVAL 24 HOURS": [2, 3],
     "t - TIMESTAMP '2025-06-03 00:00:00' > -INTERVAL '1 day 2 hours'": [2, 3, 4],
@@ -125,6 +134,11 @@ def test_a_condition_keeps_the_same_rows_wherever_it_stands(sky, stars, conditio
         ("WHERE CASE WHEN id < 3 THEN mag ELSE 0.5 END >= 17.3", [1, 2]),
         ("WHERE mag = CAST(17.3 AS DOUBLE)", []),
         ("WHERE CAST(mag AS DOUBLE) = 17.3", []),
+        ("WHERE CAST(wide AS TEXT) IS NOT NULL", [1, 2]),
+        ("WHERE TRY_CAST(mag AS TEXT) IS NULL", [3, 4]),
+        ("WHERE wide <> CAST('NaN' AS DOUBLE)", [1, 2]),
+        ("WHERE 0 = 1 AND count IN (1, 'x')", []),
+        ("WHERE " + " OR ".join(f"id = {3 * n} + 1" for n in range(150)), [1, 4]),
         ("GROUP BY id HAVING max(mag) = 17.3", [1]),
         ("WHERE CAST(gaia AS DOUBLE) = rounded", [1, 3, 4]),
         ("WHERE gaia IN (SELECT rounded FROM t)", [4]),
@@ -138,6 +152,61 @@ def test_a_condition_keeps_the_same_rows_wherever_it_stands(sky, stars, conditio
 )
 def test_the_forms_of_a_statement_compare_in_the_same_way(sky, stars, rest, expected):
     assert ids(sky.sql(f"WITH t AS (SELECT * FROM {stars}) SELECT id FROM t {rest}")) == expected
+
+
+@pytest.mark.parametrize(
+    "condition", ["wide = 'NaN'", "wide > 'NaN'", "wide IN (21, 'NaN')", "mag BETWEEN 0 AND 'NaN'"]
+)
+def test_a_comparison_that_no_row_can_pass_for_its_nan_is_refused(sky, stars, condition):
+    for ask in (
+        lambda: sky.search(stars, where=condition),
+        lambda: sky.sql(f"SELECT id FROM {stars} WHERE {condition}"),
+    ):
+        with pytest.raises(skyweave.InvalidInput, match="IS NOT NULL"):
+            ask().count()
+
+
+def test_a_mean_of_text_is_the_statements_mistake(sky):
+    with pytest.raises(skyweave.InvalidInput, match="avg") as refusal:
+        sky.sql("SELECT avg(band) FROM t", tables={"t": {"band": ["g"]}}).count()
+    assert "bug" not in str(refusal.value)
+
+
+CUTS = {
+    "x >= 17.3": [1, 2],
+    "x = 17.3": [1],
+    "17.3 > x": [],
+    "x <> 17.3": [2],
+    "-x <= -17.3": [1, 2],
+    "x BETWEEN 17.3 AND 20": [1],
+    "x NOT IN (17.3, 5)": [2],
+}
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "SELECT id, coalesce(mag, 99.0) AS x FROM t",
+        "SELECT id, CASE WHEN id > 0 THEN greatest(mag, 0.02) END AS x FROM t",
+        "SELECT id, mag AS x FROM t UNION ALL SELECT 3, 99.0",
+        "SELECT id, max(x) AS x FROM (SELECT id, least(mag, 99.9) AS x FROM t) u GROUP BY id",
+    ],
+)
+def test_a_named_choice_has_the_precision_of_its_column(sky, stars, rows):
+    named = f"WITH t AS (SELECT * FROM {stars}), named AS ({rows}) SELECT id FROM named"
+    assert {cut: ids(sky.sql(f"{named} WHERE id < 3 AND {cut}")) for cut in CUTS} == CUTS
+
+
+@pytest.mark.parametrize("kinds", [("float32", "float64"), ("float64", "float32")])
+def test_a_column_that_took_both_sizes_of_float_keeps_each_star_at_the_cut(sky, name, kinds):
+    for first, kind in zip((0, 10), kinds, strict=True):
+        x = pa.array([17.3, 21], kind)
+        rows = {"id": [first + 1, first + 2], "ra": [1.0] * 2, "dec": [1.0] * 2, "x": x}
+        sky.ingest(name, rows | {"fit": pa.StructArray.from_arrays([x], ["x"])}, evolve=True)
+    for cut, kept in CUTS.items():
+        both = kept + [10 + each for each in kept]
+        assert ids(sky.search(name, where=cut)) == both, cut
+        assert ids(sky.sql(f"SELECT id FROM {name} WHERE {cut.replace('x', 'fit.x')}")) == both, cut
 
 
 def test_a_union_keeps_the_hour_of_a_text_beside_dates(sky, stars):

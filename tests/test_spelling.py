@@ -78,3 +78,16 @@ def test_the_answer_shows_no_name_that_was_made_up_for_planning(sky):
     assert sky.sql(f"SELECT * FROM {two}").schema.names == ["subquery_1_n", "m", "subquery_2_n"]
     assert sky.sql(f"SELECT max(m) FROM {two}").schema.names == ["max(m)"]
     assert sky.sql("SELECT -n AS n FROM (SELECT 1 AS n) t ORDER BY t.n").schema.names == ["n"]
+
+
+@pytest.mark.parametrize(
+    ("rest", "expected"),
+    [
+        ("g.id FROM a g WHERE NOT EXISTS (SELECT 1 FROM b WHERE b.ra = g.ra)", [2]),
+        ("id FROM a g WHERE id IN (SELECT id - 6 FROM b WHERE G.ra < 40 AND g > 18)", [1]),
+        ("(SELECT max(g) FROM b WHERE b.ra = g.ra) FROM a g ORDER BY id", [18.5, None]),
+    ],
+)
+def test_an_outer_table_may_be_called_like_a_column_of_a_subquery(sky, rest, expected):
+    tables = {"a": {"id": [1, 2], "ra": [30.0, 31.0]}, "b": {"id": [7], "ra": [30.0], "g": [18.5]}}
+    assert sky.sql(f"SELECT {rest}", tables=tables).to_arrow()[0].to_pylist() == expected

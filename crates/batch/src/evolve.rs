@@ -18,9 +18,10 @@ use crate::units::{
     clashing_units, inner_measures_of, joined_position, measure_of, stored_metadata, unit_of,
     unrecorded_unit,
 };
-use crate::widen::{Leeway, has_large_integer, wider};
+use crate::widen::{Leeway, has_large_integer, widens_floats, wider};
 use crate::{
-    NUMBERS_AND_WORDS, PADDED_TO, columns_by_name, fixed_bytes, is_numeric_text, is_placeholder,
+    LOST_ZEROS, NARROW_FLOATS, NUMBERS_AND_WORDS, PADDED_TO, columns_by_name, fixed_bytes,
+    is_numeric_text, is_placeholder,
 };
 
 /// A query gives each older row a null in a new column, and a null of a fixed size takes all of it.
@@ -81,7 +82,13 @@ impl Column<'_> {
 
     /// Whether its values are integers only because they looked so, and can be kept as text.
     fn may_be_text(self) -> bool {
-        matches!(self.field.data_type(), DataType::Int64 | DataType::UInt64) && self.is_guessed()
+        matches!(self.field.data_type(), DataType::Int64 | DataType::UInt64)
+            && self.is_guessed()
+            && !self.has_lost_zeros()
+    }
+
+    fn has_lost_zeros(self) -> bool {
+        self.field.metadata().contains_key(LOST_ZEROS)
     }
 }
 
@@ -154,6 +161,9 @@ pub(crate) fn other_type(ours: Column<'_>, theirs: Column<'_>, is_asked: bool) -
         None if known.is_floating() && given.is_string() && crate::names_an_id(name) => {
             "its earlier names were read as numbers, so convert it, or send them all to a new catalog with as_text set to the column"
         }
+        None if ours.has_lost_zeros() && given.is_string() => {
+            "its earlier codes were read as numbers and lost their leading zeros, so send them all to a new catalog with as_text set to the column"
+        }
         _ if is_asked => {
             "no type is sure to hold the values of both, so convert it, or use a new catalog"
         }
@@ -178,14 +188,30 @@ pub(crate) fn joined_field(
     let mixture = new_mixture(ours, theirs, &kind).filter(|_| may_mix);
     let may_be_first_codes = !ours.field.data_type().is_string() || ours.may_be_missing_numbers();
     let padding = theirs.metadata().get(PADDED_TO).filter(|_| may_be_first_codes);
+    let is_narrow = |own: &Field| widens_floats(own.data_type(), &kind);
+    let theirs_has = |key| theirs.metadata().contains_key(key);
+    let marks = [
+        (
+            NARROW_FLOATS,
+            theirs_has(NARROW_FLOATS)
+                || is_narrow(theirs)
+                || !ours.is_empty() && is_narrow(ours.field),
+        ),
+        (LOST_ZEROS, theirs_has(LOST_ZEROS) && kind.is_integer()),
+    ];
+    let is_new =
+        |(key, is_due): &(&str, bool)| *is_due && !ours.field.metadata().contains_key(*key);
+    let new_marks = Vec::from_iter(marks.into_iter().filter(is_new));
     if unrecorded_unit(theirs, ours.field).or(mixture).is_none()
         && padding.is_none()
+        && new_marks.is_empty()
         && kind == *ours.field.data_type()
     {
         return Ok(ours.field.clone());
     }
     let mut metadata = ours.field.metadata().clone();
     metadata.extend(mixture.map(|word| (NUMBERS_AND_WORDS.into(), word.into())));
+    metadata.extend(new_marks.into_iter().map(|(key, _)| (key.into(), String::new())));
     metadata.extend(padding.map(|width| (PADDED_TO.into(), width.clone())));
     if ours.is_empty() {
         metadata.retain(|key, _| !key.starts_with("ARROW:extension:"));

@@ -77,7 +77,9 @@ pub use layout::Joining;
 pub use log::{committed_rows, log_of};
 pub use marks::Marks;
 pub use measures::{Measures, scale_of, scaled_numbers};
-pub use mixtures::{NUMBERS_AND_WORDS, PADDED_TO, SETTLED_TYPE, UNEVEN_NUMBERS, is_numeric_text};
+pub use mixtures::{
+    LOST_ZEROS, NUMBERS_AND_WORDS, PADDED_TO, SETTLED_TYPE, UNEVEN_NUMBERS, is_numeric_text,
+};
 pub use names::{ColumnNames, has_twin_names};
 pub use noted::Noted;
 pub use object_seeds::{Replaced, Seeding};
@@ -103,4 +105,4 @@ pub use units::{
     clashing_units, degrees_per_unit, is_degrees, mas_per_year, unit_of, unrecorded_unit,
 };
 pub use unpacked::{check_unpacked, fixed_bytes, unpacked_bytes};
-pub use widen::{PLAIN_VALUE_BYTES, as_layout, as_type};
+pub use widen::{NARROW_FLOATS, PLAIN_VALUE_BYTES, as_layout, as_type};

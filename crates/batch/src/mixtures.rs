@@ -22,6 +22,9 @@ pub const UNEVEN_NUMBERS: &str = "007";
 /// The key that gives the width of codes such as `007` and `123`. They sort rightly among themselves.
 pub const PADDED_TO: &str = "padded_to";
 
+/// The key that marks integers of which some had leading zeros. As text they would be other codes.
+pub const LOST_ZEROS: &str = "lost_zeros";
+
 /// The key that marks a column whose type is settled, in a table whose others were guessed. It is not stored.
 pub const SETTLED_TYPE: &str = "settled_type";
 

@@ -20,6 +20,20 @@ use crate::{Growth, check_unpacked};
 /// Any number of rows may grow by this much each, which is what their keys and positions take anyway.
 pub const PLAIN_VALUE_BYTES: usize = 32;
 
+/// The key of a field's metadata that marks doubles of which some came as 32-bit floats.
+pub const NARROW_FLOATS: &str = "narrow_floats";
+
+/// Whether the type `own` has 32-bit floats where the `wider` one has doubles.
+pub(crate) fn widens_floats(own: &DataType, wider: &DataType) -> bool {
+    match (own, wider) {
+        (DataType::Struct(own), DataType::Struct(wider)) => own.iter().any(|own| {
+            let wider = wider.find(own.name());
+            wider.is_some_and(|(_, wider)| widens_floats(own.data_type(), wider.data_type()))
+        }),
+        types => types == (&DataType::Float32, &DataType::Float64),
+    }
+}
+
 /// How far our type may be from theirs.
 #[derive(Clone, Copy)]
 pub(crate) struct Leeway {

@@ -25,6 +25,8 @@ use crate::choices::keep_chosen_digits;
 use crate::constants::{count_digits, give_columns_precision};
 use crate::declared_times::{respell, sort_by_time};
 use crate::durations::settle_abs;
+use crate::nans::without_constant_nan;
+use crate::narrow_floats::settle_in_both_sizes;
 use crate::numbers::TIME_BESIDE_DATE;
 use crate::precision::{compare_in_full, order_in_full, widen_beside_narrow_floats};
 use crate::separately::{compare_one_by_one, exact_apart_from_floats, is_float};
@@ -49,7 +51,11 @@ pub fn coerce_with(
 }
 
 /// The operands of `operation` are settled already.
-pub(crate) fn settle(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
+pub(crate) fn settle(operation: Expr, schema: &DFSchema) -> Result<Expr> {
+    settle_in_both_sizes(without_constant_nan(operation, schema)?, schema)
+}
+
+pub(crate) fn settle_operation(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Expr::Case(case) = &mut operation {
         compare_one_by_one(case, schema)?;
     }

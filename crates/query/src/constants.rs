@@ -86,15 +86,20 @@ pub(crate) fn untyped_constant(value: &Expr) -> Option<ScalarValue> {
             _ => within(value).is_some_and(is_untyped),
         }
     }
-    let folded = match value {
-        Expr::Literal(constant, _) => constant.clone(),
-        _ if !is_untyped(value) => return None,
+    let folded = is_untyped(value).then(|| folded(value))??;
+    (folded.data_type().is_numeric() || folded.is_null()).then_some(folded)
+}
+
+/// The constant that `value` comes to, if it uses no column.
+pub(crate) fn folded(value: &Expr) -> Option<ScalarValue> {
+    match value {
+        Expr::Literal(constant, _) => Some(constant.clone()),
+        _ if value.any_column_refs() => None,
         _ => {
             let simplifier = ExprSimplifier::new(SimplifyContext::builder().build());
-            simplifier.simplify(value.clone()).ok()?.as_literal()?.clone()
+            simplifier.simplify(value.clone()).ok()?.as_literal().cloned()
         }
-    };
-    (folded.data_type().is_numeric() || folded.is_null()).then_some(folded)
+    }
 }
 
 /// What is inside `value`, if that is a bracket, or a cast that planning has put in.
@@ -108,9 +113,9 @@ fn within(value: &Expr) -> Option<&Expr> {
     }
 }
 
-/// The type of `value`, or of the narrow floats that it only chooses among, as `coalesce(mag, 99.9)` does.
-pub(crate) fn stored_type(value: &Expr, schema: &DFSchema) -> Result<DataType> {
-    let choices: Vec<&Expr> = match value {
+/// What `value` only chooses among, as `coalesce(mag, 99.9)` does. It may change the sign.
+pub(crate) fn choices_of(value: &Expr) -> Vec<&Expr> {
+    match value {
         Expr::Negative(number) => vec![number],
         Expr::Case(case) => {
             let thens = case.when_then_expr.iter().map(|(_, then)| then);
@@ -122,10 +127,14 @@ pub(crate) fn stored_type(value: &Expr, schema: &DFSchema) -> Result<DataType> {
             call.args.iter().collect()
         }
         _ => within(value).into_iter().collect(),
-    };
+    }
+}
+
+/// The type of `value`, or of the narrow floats that it only chooses among.
+pub(crate) fn stored_type(value: &Expr, schema: &DFSchema) -> Result<DataType> {
     let own = unpacked(&value.get_type(schema)?).clone();
     let (mut types, mut constants) = (Vec::new(), Vec::new());
-    for choice in choices.into_iter().filter(|_| own == DataType::Float64) {
+    for choice in choices_of(value).into_iter().filter(|_| own == DataType::Float64) {
         match untyped_constant(choice) {
             Some(constant) => constants.push(constant),
             None => types.push(stored_type(choice, schema)?),

@@ -29,9 +29,24 @@ pub fn explain(failure: DataFusionError) -> Error {
     if let DataFusionError::ResourcesExhausted(_) = root {
         return needs_more_memory();
     }
-    let cause = root.strip_backtrace();
+    let cause = words_of(root);
     let cause = &cause[..cause.floor_char_boundary(LONGEST_CAUSE_BYTES)];
     invalid!("cannot run the statement ({cause}); correct it")
+}
+
+/// DataFusion takes some mistakes of types for bugs of its own, and asks for a report. This leaves that out.
+pub(crate) fn words_of(failure: &DataFusionError) -> String {
+    let words = match failure.find_root() {
+        DataFusionError::Internal(cause) => cause.clone(),
+        DataFusionError::External(cause) => cause.to_string(),
+        other => other.strip_backtrace(),
+    };
+    // One that it quotes inside another has the request in its text.
+    let lines = words.lines().map(|line| match line.strip_prefix("This issue was likely caused") {
+        Some(request) => request.split_once("datafusion/issues").unwrap_or_default().1,
+        None => line,
+    });
+    Vec::from_iter(lines).join("\n").replace("Internal error: ", "")
 }
 
 /// What [`explain`] makes of a pool's refusal. Only the pool knows whether others were to blame.

@@ -20,6 +20,7 @@ use skyweave_store::Lazy;
 use tokio_util::sync::CancellationToken;
 
 use crate::coercion::settle;
+use crate::failure::words_of;
 use crate::fractions::as_in_conditions;
 use crate::guarding::Tested;
 use crate::look_up::keep_among;
@@ -303,12 +304,7 @@ fn executable(
 }
 
 fn unusable(sql: &str, cause: &DataFusionError) -> Error {
-    let cause = match cause.find_root() {
-        // DataFusion takes some mistakes of types for bugs of its own, and asks for a report.
-        DataFusionError::Internal(cause) => cause.clone(),
-        DataFusionError::External(cause) => cause.to_string(),
-        other => other.strip_backtrace(),
-    };
+    let cause = words_of(cause);
     invalid!("cannot use the condition '{sql}' ({cause}); write SQL like 'mag < 20'")
 }
 

@@ -221,10 +221,14 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Cast(Cast { expr, field }) => {
             respell_constant(expr, field.data_type());
             read_as_utc(expr, field.data_type(), schema)?;
-            // These types have only a null for a missing value.
-            let to = field.data_type();
-            let has_no_nan = to.is_integer() || to.is_decimal() || *to == DataType::Boolean;
-            if has_no_nan && expr.get_type(schema)?.is_floating() { vec![expr] } else { Vec::new() }
+            if loses_nan(expr, field.data_type(), schema)? { vec![expr] } else { Vec::new() }
+        }
+        Expr::TryCast(TryCast { expr, field }) if loses_nan(expr, field.data_type(), schema)? => {
+            vec![expr]
+        }
+        // These make a value even of a NaN.
+        Expr::ScalarFunction(call) if matches!(call.name(), "power" | "iszero") => {
+            call.args.iter_mut().collect()
         }
         Expr::IsNull(value) | Expr::IsNotNull(value) if value.get_type(schema)?.is_floating() => {
             vec![value]
@@ -284,6 +288,13 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
         *value = comparable(std::mem::take(value), schema)?;
     }
     Ok(operation)
+}
+
+/// Whether `value` is a float that is cast `to` a type which has only a null for a missing value.
+fn loses_nan(value: &Expr, to: &DataType, schema: &DFSchema) -> Result<bool> {
+    let has_no_nan =
+        to.is_integer() || to.is_decimal() || to.is_string() || *to == DataType::Boolean;
+    Ok(has_no_nan && value.get_type(schema)?.is_floating())
 }
 
 /// What takes the place of `operation`, if it moves a time that has a zone by an interval.

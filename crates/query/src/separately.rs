@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Between, Case, Expr, ExprSchemable};
 
 use crate::coercion::{settle, unpacked};
 use crate::constants::{stored_type, untyped_constant};
+use crate::narrow_floats::is_marked;
 use crate::precision::would_round_an_id;
 
 /// An `IN` or a `BETWEEN` as two tests, if one float in it would round a long number for all of its
@@ -24,6 +25,7 @@ pub(crate) fn exact_apart_from_floats(test: &Expr, schema: &DFSchema) -> Result<
         }
         Expr::Between(Between { expr, negated, low, high })
             if would_round(expr, [&**low, high].into_iter(), schema)
+                || is_marked(expr, schema)
                 || needs_two_precisions([expr, low, high], schema) =>
         {
             check_repeatable(expr, 1)?;
@@ -47,7 +49,9 @@ fn needs_two_precisions(all @ [value, low, high]: [&Expr; 3], schema: &DFSchema)
 /// Likewise, `CASE id WHEN 1 ... WHEN 2.5` becomes `CASE WHEN id = 1 ... WHEN id = 2.5`.
 pub(crate) fn compare_one_by_one(case: &mut Case, schema: &DFSchema) -> Result<()> {
     let whens = case.when_then_expr.iter().map(|(when, _)| &**when);
-    if let Some(value) = case.expr.take_if(|value| would_round(value, whens, schema)) {
+    let differs =
+        |value: &mut Box<Expr>| would_round(value, whens, schema) || is_marked(value, schema);
+    if let Some(value) = case.expr.take_if(differs) {
         check_repeatable(&value, case.when_then_expr.len() - 1)?;
         for (when, _) in &mut case.when_then_expr {
             **when = settle(Expr::clone(&value).eq(take(&mut **when)), schema)?;
@@ -83,7 +87,7 @@ fn would_round<'a>(
 
 /// Refuses to make `copies` of a value that changes each time, or that is so long that copies of
 /// copies could fill the memory.
-fn check_repeatable(value: &Expr, copies: usize) -> Result<()> {
+pub(crate) fn check_repeatable(value: &Expr, copies: usize) -> Result<()> {
     const MOST_COPIED_TERMS: usize = 300;
     let terms_beyond_one = count_terms(value)? - 1;
     if value.is_volatile() || terms_beyond_one.saturating_mul(copies) > MOST_COPIED_TERMS {

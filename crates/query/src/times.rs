@@ -17,6 +17,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
 use skyweave_error::invalid;
 
 use crate::coercion::constant_text;
+use crate::constants::folded;
 use crate::declared_times::{are_texts, is_declared, is_start, map_times, read};
 use crate::{NumberFunction, carry, unpacked};
 
@@ -72,10 +73,7 @@ pub(crate) fn check_keeps_hours(operation: &Expr, schema: &DFSchema) -> Result<(
     else {
         return Ok(());
     };
-    fn unsigned(step: &Expr) -> &Expr {
-        if let Expr::Negative(size) = step { size } else { step }
-    }
-    let may_have_hours = |step: &Expr| match unsigned(step).as_literal() {
+    let may_have_hours = |step: &Expr| match folded(step) {
         Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => {
             interval.nanoseconds % NANOSECONDS_IN_DAY != 0
         }

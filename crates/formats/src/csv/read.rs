@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use skyweave_batch::{NUMBERS_AND_WORDS, PADDED_TO, UNEVEN_NUMBERS, names_an_id};
+use skyweave_batch::{LOST_ZEROS, NUMBERS_AND_WORDS, PADDED_TO, UNEVEN_NUMBERS, names_an_id};
 use skyweave_error::{Result, invalid};
 
 use super::blocks::{Block, Sheet};
@@ -190,6 +190,9 @@ impl Files {
                     }
                     Some((Doubt::Codes, Some(width))) => {
                         column.field.metadata_mut().insert(PADDED_TO.into(), width);
+                    }
+                    Some((Doubt::Zeros, _)) if column.field.data_type().is_integer() => {
+                        column.field.metadata_mut().insert(LOST_ZEROS.into(), String::new());
                     }
                     Some((_, Some(refusal))) => column.recipe = recipe::Recipe::Refused(refusal),
                     _ => {}

@@ -43,8 +43,29 @@ impl OptimizerRule for Simplify {
         };
         let context = SimplifyContext::builder().with_schema(schema.into());
         let context = context.with_config_options(config.options()).build();
-        rewrite_keeping_names(plan, |part| simplify(part, &context).map(Transformed::yes))
+        let (names, schema) = (NamePreserver::new(&plan), context.schema());
+        plan.map_expressions(|whole| {
+            let name = names.save(&whole);
+            let simple = whole.transform_down_up(
+                |part| Ok(decided(&part, schema).map_or(Transformed::no(part), Transformed::yes)),
+                |part| simplify(part, &context).map(Transformed::yes),
+            );
+            Ok(simple?.update_data(|whole| name.restore(whole)))
+        })
     }
+}
+
+/// The value of an `AND` or an `OR`, if a constant term decides it. The other may then be one that fails.
+fn decided(operation: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) =
+        operation
+    else {
+        return None;
+    };
+    let deciding = ScalarValue::from(*op == Operator::Or);
+    let constants = [left, right].into_iter().filter(|term| !term.any_column_refs());
+    let mut values = constants.filter_map(|term| constant_value(Expr::clone(term), schema));
+    values.any(|value| value == deciding).then(|| lit(deciding))
 }
 
 /// Rewrites each part of one operator's expressions, innermost first, but renames no column.

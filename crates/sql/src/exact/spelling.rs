@@ -699,6 +699,21 @@ impl Speller<'_> {
         scope.in_full(name).filter(|_| is_around && !scope.shared.meant_by(name).is_empty())
     }
 
+    /// What to put before `g.ra`, if `g` is a table of a query around this one and a column nearer by.
+    /// DataFusion would look for a field of that column, but lets a plain table be in any schema.
+    fn schema_to_pass_columns(&self, path: &[Ident]) -> Option<Ident> {
+        let [table, column, ..] = path else { return None };
+        let (depth, relation) =
+            self.scopes.iter().enumerate().rev().find_map(|(depth, scope)| {
+                Some((depth, scope.relation(table).filter(|it| it.columns.has(&column.value))?))
+            })?;
+        let mut nearer = self.scopes[depth + 1..].iter().flat_map(|scope| &scope.relations);
+        let own =
+            relation.full_name.as_ref().and_then(|name| name.0.iter().nth_back(1)?.as_ident());
+        let schema = || own.cloned().unwrap_or_else(|| Ident::new("outer query"));
+        nearer.any(|it| !it.is_selected && it.columns.has(&table.value)).then(schema)
+    }
+
     /// Gives `name` the spelling of the columns that it has `found`, unless one is spelled as it is.
     fn spell(&self, name: &mut Ident, found: &[&String]) -> Result<()> {
         let Some(&first) = found.first().filter(|_| !found.contains(&&name.value)) else {
@@ -746,7 +761,13 @@ impl VisitorMut for Clause<'_, '_> {
             Expr::CompoundIdentifier(parts) => parts,
             _ => return Continue(()),
         };
-        self.speller.path(parts).map_or_else(Break, Continue)
+        self.speller.path(parts).map_or_else(Break, Continue)?;
+        if let Expr::CompoundIdentifier(parts) = value
+            && let Some(schema) = self.speller.schema_to_pass_columns(parts)
+        {
+            parts.insert(0, schema);
+        }
+        Continue(())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, JoinConstraint, Result};
 use datafusion::config::ConfigOptions;
@@ -15,10 +15,12 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use skyweave_batch::NARROW_FLOATS;
 use skyweave_query::{
     Language, coerce, coerce_with, compare_in_full, give_comparable_types, is_short_constant,
-    is_whole_day, keep_declared, needs_sort_key, sort_by_time, take_constants_for_dates,
-    types_to_compare_in, types_to_mix_in, unpacked, with_its_digits, would_be_rounded,
+    is_whole_day, keep_declared, keep_precision, needs_sort_key, sort_by_time,
+    take_constants_for_dates, types_to_compare_in, types_to_mix_in, unpacked, with_its_digits,
+    would_be_rounded,
 };
 
 use super::defaults::make_room_for_default;
@@ -98,6 +100,7 @@ fn settle(
         let mut whole = name.restore(whole);
         if makes_columns {
             keep_declared(&mut whole, schema);
+            keep_precision(&mut whole, schema)?;
         }
         Ok(Transformed::yes(whole))
     })?;
@@ -263,10 +266,24 @@ fn is_null(value: &Expr) -> bool {
     }
 }
 
+/// Whether a side has values at `place` that had only 32 bits, and that are still to be compared so.
+/// Beside a column of real doubles, a 32-bit float is simply the double that it equals.
+fn has_narrow_floats(Union { inputs, .. }: &Union, place: usize) -> bool {
+    let fields = inputs.iter().map(|side| side.schema().field(place));
+    let is_narrow = |field: &FieldRef| *field.data_type() == DataType::Float32;
+    let has_only_constants =
+        |side| origins(side, place).is_some_and(|all| !all.into_iter().any(Expr::any_column_refs));
+    fields.clone().any(|field| field.metadata().contains_key(NARROW_FLOATS))
+        || fields.clone().any(is_narrow)
+            && fields.zip(inputs).all(|(field, side)| is_narrow(field) || has_only_constants(side))
+}
+
 /// DataFusion would give a column the unit and the description of any one side. Here it has only
 /// the labels that all the sides agree on. A side that has a plain `NULL` there has no say.
 fn settle_union(union: Union) -> Result<LogicalPlan> {
     let sides = Vec::from_iter(union.inputs.iter().map(|side| side.schema().clone()));
+    let places = 0..union.schema.fields().len();
+    let narrow = Vec::from_iter(places.filter(|&place| has_narrow_floats(&union, place)));
     let mut settled = TypeCoercionRewriter::coerce_union(align_sides(union)?)?;
     if let LogicalPlan::Union(Union { schema, .. }) = &mut settled {
         let mut fields = Vec::from_iter(schema.fields().iter().map(|field| Field::clone(field)));
@@ -278,6 +295,11 @@ fn settle_union(union: Union) -> Result<LogicalPlan> {
                     field.metadata_mut().remove("ARROW:extension:name");
                 }
                 field.metadata_mut().retain(|key, label| own.metadata().get(key) == Some(label));
+            }
+        }
+        for place in narrow {
+            if *fields[place].data_type() == DataType::Float64 {
+                fields[place].metadata_mut().insert(NARROW_FLOATS.into(), String::new());
             }
         }
         *schema =

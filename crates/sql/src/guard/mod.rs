@@ -7,6 +7,7 @@
 //! (`passes`).
 
 mod allowed;
+mod chains;
 mod chance;
 mod copies;
 mod dialect;

@@ -12,6 +12,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_query::{Language, check_comment_ends};
 
 use super::allowed::check_forms;
+use super::chains::balance_chains;
 use super::chance::check_chance;
 use super::dialect::{Metered, is_bare};
 use super::lists::{check_unnests_are_selected, spell_unnest};
@@ -68,6 +69,7 @@ pub(crate) fn parse(
     let Ok([mut statement]) = <[Statement; 1]>::try_from(statements) else {
         return Err(invalid!("there is more than one statement; send each by itself"));
     };
+    balance_chains(&mut statement);
     if language == Language::Adql {
         adql::into_sql(&mut statement)?;
     }
