@@ -14,7 +14,11 @@ A table's **sketch** is the 1,024 least hashes of its rows. The sender has those
 From level 2 on, the ledger keeps the latest 64 sketches whole, and 16 hashes of each of the latest 4,096.
 
 - A commit is void if a third of it, or of a batch that its look could not see, seems to be in the other. Its sender then looks again.
-- A sender is shown the 16 hashes of each recent batch, and is refused if its file has most of one batch's. That needs no right to read, and works however much the file has grown.
+- A sender is shown the 16 hashes of each recent batch, and is refused if its file has all but one of a batch's. That needs no right to read, and works however much the file has grown.
+  We first asked for only half, which refused a file of four rows that had one corrected.
+
+A batch that came with a key, or before level 2, has no sketch. So if the catalog has such batches, the sender looks for 256 more of its own rows.
+If it finds any, it reads the batches that have them, and makes their sketches itself. That finds an earlier file that is over about a fiftieth of the new one.
 
 | option | why not |
 |---|---|

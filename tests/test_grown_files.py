@@ -172,10 +172,10 @@ def test_a_file_keeps_the_key_that_release_0_5_gave_it(sky, name, tmp_path):
         sky.ingest(name, backward)
 
 
-@pytest.mark.parametrize("step", [5, 400])
-def test_a_sorted_file_that_has_grown_many_times_over_is_refused(sky, name, tmp_path, step):
+@pytest.mark.parametrize(("step", "key"), [(5, None), (400, None), (5, "first"), (30, "first")])
+def test_a_sorted_file_that_has_grown_many_times_over_is_refused(sky, name, tmp_path, step, key):
     path = tmp_path / "a.csv"
-    first = sky.ingest(name, write(path, range(4, 2400, step))).key
+    first = sky.ingest(name, write(path, range(4, 2400, step)), key=key).key
     assert check_is_refused(sky, name, write(path, range(2400))) == first
     assert sky.ingest(name, path, replaces=first).rows == sky.search(name).count() == 2400
 

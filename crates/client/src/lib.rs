@@ -54,6 +54,7 @@ mod save;
 mod scouting;
 mod sending;
 mod session;
+mod sketching;
 mod skipping;
 mod sky;
 mod stripes;

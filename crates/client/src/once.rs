@@ -4,7 +4,6 @@
 //! [a sample](crate::overlap). The ledger sees to it that this [`Look`] still holds at the commit.
 
 use std::collections::BTreeSet;
-use std::mem::take;
 use std::sync::Arc;
 
 use arrow::array::StringArray;
@@ -53,7 +52,7 @@ impl Sky {
         let keys = known.iter().flat_map(|known| &known.latest_keys);
         let keys = Vec::from_iter(keys.filter_map(|key| KeyOfRows::parse(key)));
         let layout = known.as_ref().map(|known| known.layout.clone());
-        let mut sketches = known.as_mut().map(|it| take(&mut it.sketches)).unwrap_or_default();
+        let mut sketches = known.as_ref().map(|it| it.sketches.clone()).unwrap_or_default();
         sketches.retain(|(key, _)| !batch.replaces.contains(key));
         let earlier = Earlier { keys: &keys, layout: layout.as_deref(), sketches: &sketches };
         let mut sums = self.sums_of(&batch.input, earlier, &mut call);
@@ -94,7 +93,7 @@ impl Sky {
         let in_one_run = keys.iter().copied().filter(|&key| sums.include(key));
         let mut included =
             in_one_run.chain(mixed_in.filter_map(|(key, _)| KeyOfRows::parse(key))).next();
-        let stored = if_allowed(self.stored_rows_of(&batch, &known, &call))?;
+        let stored = if_allowed(self.stored_rows_of((&batch, &sums), &known, &call))?;
         match (&stored, included) {
             (None, None) => included = self.key_as_misread(&batch.input, &sums, earlier, &call)?,
             (Some(_), None) => self.check_is_no_rerun(&batch, call.part()?)?,

@@ -4,6 +4,7 @@
 //! edited. So a few rows of each file are looked for in the catalog, whatever batch brought them.
 
 use std::collections::HashMap;
+use std::f64::consts::GOLDEN_RATIO;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use skyweave_sky::{Angle, Cell, Key, Position, Region};
 use crate::call::time_left;
 use crate::export::Shared;
 use crate::row_hashes::as_printed;
+use crate::sums::Sums;
 use crate::{Batch, Call, Input, Sky, on_own_thread};
 
 /// Rows that begin with so many of the catalog's are taken to have been stored.
@@ -30,6 +32,10 @@ const LEADING_ROWS: usize = 3;
 
 /// So are those of which half of so many others are the catalog's, for new rows may be among the first.
 const SPREAD_ROWS: usize = 16;
+
+/// So many more rows of a table are looked for if the catalog has batches with no sketch. Any that is
+/// found leads to its batch.
+const PROBING_ROWS: usize = 256;
 
 const SAMPLES_PER_SEARCH: usize = 500;
 
@@ -48,6 +54,8 @@ struct Sample {
     keys: Vec<Key>,
     /// A row that the catalog could not hold has none.
     hashes: Vec<Option<u64>>,
+    /// Those of [further rows](PROBING_ROWS), which count only where a single row is enough.
+    probes: Vec<Option<u64>>,
 }
 
 impl Sample {
@@ -58,9 +66,18 @@ impl Sample {
         UInt32Array::from_iter_values((0..leading).chain(spread).map(|row| row as u32))
     }
 
+    /// More places among so many `rows`. No stride brings them in step with a pattern of the file's.
+    fn probing_places(rows: usize, count: usize) -> UInt32Array {
+        let place = |step: usize| (step as f64 * GOLDEN_RATIO).fract() * rows as f64;
+        UInt32Array::from_iter_values((0..count.min(rows)).map(|step| place(step) as u32))
+    }
+
     /// Whether the usual share of its rows have `copies`, or so many as are `enough`.
     fn is_among(&self, copies: &HashMap<u64, i64>, enough: Option<usize>) -> bool {
         let is_stored = |hash: &&Option<u64>| hash.is_some_and(|hash| copies[&hash] > 0);
+        if enough == Some(1) && self.probes.iter().any(|hash| is_stored(&hash)) {
+            return true;
+        }
         let (leading, spread) = self.hashes.split_at(self.hashes.len().min(LEADING_ROWS));
         let found = spread.iter().filter(is_stored).count();
         leading.iter().all(|hash| is_stored(&hash))
@@ -73,18 +90,27 @@ impl Sky {
     /// Names some rows that `batch` would store for a second time. That takes the right to read.
     pub(crate) fn stored_rows_of(
         &self,
-        batch: &Batch,
+        batch: (&Batch, &Sums),
         known: &Recipient,
         call: &Shared,
     ) -> Result<Option<String>> {
         as_part_of_a_write(call, || self.look_for(batch, known, call))
     }
 
-    fn look_for(&self, batch: &Batch, known: &Recipient, call: &Shared) -> Result<Option<String>> {
+    fn look_for(
+        &self,
+        (batch, sums): (&Batch, &Sums),
+        known: &Recipient,
+        call: &Shared,
+    ) -> Result<Option<String>> {
         let Batch { catalog, input, key_of_rows, replaces, .. } = batch;
         let (sampled, layout) = (input.clone(), known.layout.clone());
+        let latest = known.latest_keys.iter().take(MOST_BATCHES_SEARCHED);
+        let lacks_sketch = |key: &&String| known.sketches.iter().all(|(own, _)| own != *key);
+        let unsketched = Vec::from_iter(latest.clone().filter(lacks_sketch));
+        let probes = if unsketched.is_empty() { 0 } else { PROBING_ROWS };
         let (columns, samples) =
-            on_own_thread("samples", call.part()?, move || samples_of(&sampled, &layout))?;
+            on_own_thread("samples", call.part()?, move || samples_of(&sampled, &layout, probes))?;
         // A batch has the columns of its own time, which may lack some of these.
         let search = |batch: Option<String>| Query {
             columns: if batch.is_some() { Vec::new() } else { columns.clone() },
@@ -97,8 +123,20 @@ impl Sky {
         let searches = Vec::from_iter([(search(None), 1)].into_iter().chain(replaced));
         // Such a table has been stored before, so a few more of its rows are no chance overlap.
         let enough = (!replaces.is_empty()).then_some(LEADING_ROWS);
-        let Some(sample) = self.first_found(&samples, &searches, shape, enough, call)? else {
+        let Some(touched) = self.first_found(&samples, &searches, shape, Some(1), call)? else {
             return Ok(None);
+        };
+        let has_some = |key: &String, sample| {
+            let search = [(search(Some(key.clone())), 1)];
+            let found =
+                self.first_found(std::slice::from_ref(sample), &search, shape, Some(1), call);
+            matches!(found, Ok(Some(_)))
+        };
+        let Some(sample) = self.first_found(&samples, &searches, shape, enough, call)? else {
+            let keys =
+                unsketched.into_iter().filter(|key| has_some(key, touched)).cloned().collect();
+            let key = self.first_batch_within((batch, sums), keys, call)?;
+            return Ok(key.map(|key| format!("some of these rows, with the key '{key}'")));
         };
         // If the whole batch is there, the gateway says so.
         if let Some((key, _)) = key_of_rows
@@ -107,13 +145,7 @@ impl Sky {
             return Ok(None);
         }
         let rows = format!("the rows that begin at {}", input.table.locate(sample.first_row));
-        let has_some = |key: &&String| {
-            let search = [(search(Some(String::clone(key))), 1)];
-            let found =
-                self.first_found(std::slice::from_ref(sample), &search, shape, Some(1), call);
-            matches!(found, Ok(Some(_)))
-        };
-        let keys = known.latest_keys.iter().take(MOST_BATCHES_SEARCHED).filter(has_some);
+        let keys = latest.filter(|key| has_some(key, sample));
         let keys = Vec::from_iter(keys.map(|key| format!("the key '{key}'")));
         Ok(Some(if keys.is_empty() {
             rows
@@ -136,7 +168,7 @@ impl Sky {
             let keys =
                 keys.flat_map(|&key| Cell::point(key).surroundings(MOST_SHIFT)).map(Cell::keys);
             let region = Some(Region::moc(keys)?);
-            let hashes = samples.iter().flat_map(|sample| sample.hashes.iter().flatten());
+            let hashes = samples.iter().flat_map(|it| it.hashes.iter().chain(&it.probes).flatten());
             let mut copies = HashMap::from_iter(hashes.map(|&hash| (hash, 0)));
             for (search, sign) in searches {
                 let search = Query { region: region.clone(), ..search.clone() };
@@ -193,8 +225,12 @@ pub(crate) fn as_part_of_a_write<T>(call: &Shared, read: impl Fn() -> Result<T>)
 }
 
 /// The columns that `input` gives to a catalog with this `layout`, and samples of them. A table that
-/// the catalog will refuse has none.
-fn samples_of(input: &Input, layout: &Arc<Layout>) -> Result<(Vec<String>, Vec<Sample>)> {
+/// the catalog will refuse has none. The samples have about so many `probes` between them.
+fn samples_of(
+    input: &Input,
+    layout: &Arc<Layout>,
+    probes: usize,
+) -> Result<(Vec<String>, Vec<Sample>)> {
     let given = input.table.schema();
     if layout.is_saved() {
         return Ok(Default::default());
@@ -252,13 +288,23 @@ fn samples_of(input: &Input, layout: &Arc<Layout>) -> Result<(Vec<String>, Vec<S
         // No batch that is read has rows of two files.
         for rows in table.read()? {
             let rows = rows?;
-            let some = take_record_batch(&rows, &Sample::places_among(rows.num_rows()));
-            let some = some.map_err(Error::internal)?;
-            let seen = Vec::from_iter((0..some.num_rows()).map(|row| look_at(some.slice(row, 1))));
-            let keys = Vec::from_iter(seen.iter().flatten().map(|(key, _)| *key));
+            let look_at_each = |places| {
+                let some = take_record_batch(&rows, &places).map_err(Error::internal)?;
+                Ok(Vec::from_iter((0..some.num_rows()).map(|row| look_at(some.slice(row, 1)))))
+            };
+            let all_rows = table.rows().unwrap_or(first_row + rows.num_rows() as u64).max(1);
+            let share = (probes as u64 * rows.num_rows() as u64 / all_rows) as usize;
+            let places = [
+                Sample::places_among(rows.num_rows()),
+                Sample::probing_places(rows.num_rows(), share),
+            ];
+            let [usual, further]: [Result<_>; 2] = places.map(look_at_each);
+            let seen = [usual?, further?];
+            let keys = Vec::from_iter(seen.iter().flatten().flatten().map(|(key, _)| *key));
             if !keys.is_empty() {
-                let hashes = seen.iter().map(|row| row.map(|(_, hash)| hash)).collect();
-                samples.push(Sample { first_row, keys, hashes });
+                let [hashes, probes] =
+                    seen.map(|rows| rows.iter().map(|row| row.map(|(_, hash)| hash)).collect());
+                samples.push(Sample { first_row, keys, hashes, probes });
             }
             first_row += rows.num_rows() as u64;
         }

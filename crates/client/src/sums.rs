@@ -148,6 +148,13 @@ impl Sums {
         self.samples.extend(samples);
     }
 
+    /// Adds some `stored` rows to a `sketch`, with the hashes that they would have among these.
+    pub(crate) fn add_to_sketch(&self, sketch: &mut Sketch, stored: &RecordBatch) -> Result<()> {
+        let hashes = by_value(&named_columns(stored)?, stored.num_rows())?;
+        sketch.add(hashes.into_iter().map(|hash| hash.wrapping_add(self.declared)));
+        Ok(())
+    }
+
     pub(crate) fn key_of_all(&self) -> KeyOfRows {
         self.key_from(&self.before[0])
     }
@@ -167,10 +174,10 @@ impl Sums {
         key.rows == self.rows && self.before.iter().any(|it| hashes.contains(&it[&self.rows]))
     }
 
-    /// Whether these rows have most of the earlier batch that has this `sketch`, however they are mixed with others.
+    /// Whether these rows have over seven eighths of the earlier batch that has this `sketch`, however they are mixed with others.
     pub(crate) fn have_most_of(&self, sketch: &Sketch) -> bool {
         let all = sketch.hashes();
-        2 * all.iter().filter(|hash| self.absent.contains(hash)).count() < all.len()
+        8 * all.iter().filter(|hash| self.absent.contains(hash)).count() < all.len()
     }
 
     /// Whether `key` was made from one run of these rows, or from all but one run.

@@ -16,7 +16,7 @@ use crate::{Catalog, OwnerId, State, Version};
 const WHOLE_SKETCHES: usize = 64;
 const MOST_SKETCHES: usize = 4096;
 
-/// A table that has a tenth of another's rows has most of so many by chance once in 170,000 times.
+/// A table that has half of another's rows has all but one of so many by chance once in 4,000 times.
 const FEW_HASHES: usize = 16;
 
 /// The least hashes of a table's rows, in order.

@@ -946,6 +946,7 @@ fn a_batch_is_void_if_it_has_much_of_one_that_its_look_missed() {
         alone(Sent { look: Some(Arc::new(look)), ..Cluster::new().staged(key) })
     };
     let mut cluster = Cluster::new();
+    cluster.apply(Entry::Raise(skyweave_ledger::Level::SECOND)).unwrap();
     assert_eq!(cluster.apply(batch("all", 0, 1..60_000)), Ok(Version(1)));
     for rows in [20_000..21_000, 1..900_000] {
         assert_eq!(cluster.apply(batch("rival", 0, rows)), Err(rows_came_meanwhile("stars")));
