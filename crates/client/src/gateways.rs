@@ -21,7 +21,8 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 const WAIT_FOR_NEWS_OF_A_DISK: Duration = Duration::from_secs(1);
 
 /// Each overload doubles the pause, so that a flood does not spin.
-const AFTER_OVERLOADS: Backoff = Backoff::new(PAUSE_BETWEEN_ROUNDS, Duration::from_millis(1600));
+pub(crate) const AFTER_OVERLOADS: Backoff =
+    Backoff::new(PAUSE_BETWEEN_ROUNDS, Duration::from_millis(1600));
 
 /// A patch's batches go on to the next gateway only when their own has refused them so often.
 const REFUSALS_BEFORE_MOVING: usize = 3;

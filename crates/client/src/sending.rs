@@ -8,12 +8,12 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_protocol::{
-    Acknowledgement, Hints, Ingest, Moment, Receipt, Remainder, Rows, Service,
+    Acknowledgement, Hints, Ingest, Moment, Receipt, RelayReason, Remainder, Rows, Service,
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Doubt;
-use crate::courier::Staged;
+use crate::courier::{Staged, Way};
 use crate::gateways::GatewayPeer;
 
 /// How long a call that a drop has overtaken waits for the answer to a slower attempt.
@@ -25,8 +25,8 @@ pub(crate) struct Sending<'a, Read> {
     ingest: &'a Ingest,
     doubt: &'a Doubt,
     rows: Read,
-    /// The batch on its nodes, until a gateway refuses its vouchers.
-    staged: Mutex<Option<Arc<Staged>>>,
+    /// It changes only if a gateway refuses the batch's vouchers.
+    way: Mutex<Way>,
     /// The version that attempts are made as of. Without one, the next asks its gateway.
     as_of: Mutex<Option<Moment>>,
     began: Instant,
@@ -41,13 +41,13 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         ingest: &'a Ingest,
         doubt: &'a Doubt,
         rows: Read,
-        staged: Option<Staged>,
+        way: Way,
         as_of: Option<Moment>,
         began: Instant,
     ) -> Self {
-        let (staged, as_of) = (Mutex::new(staged.map(Arc::new)), Mutex::new(as_of));
+        let (way, as_of) = (Mutex::new(way), Mutex::new(as_of));
         let (under_way, overtaken) = Default::default();
-        Self { ingest, doubt, rows, staged, as_of, began, under_way, overtaken }
+        Self { ingest, doubt, rows, way, as_of, began, under_way, overtaken }
     }
 
     /// The version that the next attempt would be made as of, unless it would ask for one.
@@ -93,10 +93,13 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
             ..self.ingest.clone()
         };
         ingest.call.iter().for_each(|&call| doubt.note_call(call, known));
-        let staged = self.staged.lock().clone();
-        let sent = match staged {
-            None => self.relay(gateway, ingest).await,
-            Some(staged) => self.hand_over(gateway, &ingest, &staged).await,
+        let way = self.way.lock().clone();
+        let sent = match way {
+            Way::Relay(relay_reason) => {
+                self.relay(gateway, Ingest { hints: Hints { relay_reason, ..hints }, ..ingest })
+                    .await
+            }
+            Way::Direct(staged) => self.hand_over(gateway, &ingest, &staged).await,
         };
         // The ledger has no record of a call that only repeats a batch. Once that is acknowledged, a
         // later version would store it again in a new catalog, of which its receipt says nothing.
@@ -137,10 +140,14 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         ingest: &Ingest,
         staged: &Staged,
     ) -> Result<Receipt> {
-        let handed = self.doubt.attempt_change(gateway.hand_over(staged.handover(ingest))).await;
-        // A verdict against the vouchers is final, so the next attempt brings the rows.
-        let is_void = |of: &Error| matches!(of, Error::Unavailable(_)) && !of.is_overload();
-        self.staged.lock().take_if(|_| handed.as_ref().is_err_and(is_void));
+        let handover = gateway.clone().hand_over(staged.handover(ingest));
+        let handed = self.doubt.attempt_change(handover).await;
+        // A verdict against the vouchers is final, so the next attempt brings the rows. But a gateway
+        // that is down, or cannot reach its ledger, has not judged them.
+        let may_be_void = |of: &Error| matches!(of, Error::Unavailable(_)) && !of.is_overload();
+        if handed.as_ref().is_err_and(may_be_void) && gateway.now().await.is_ok() {
+            *self.way.lock() = Way::Relay(Some(RelayReason::Broken));
+        }
         let Remainder { acknowledgement, standing } = handed?;
         staged.complete(self.gather(acknowledgement).await?, &standing)
     }
@@ -161,6 +168,8 @@ mod tests {
     use skyweave_sky::TilingPolicy;
 
     use super::*;
+
+    const RELAY: Way = Way::Relay(None);
 
     fn star() -> Rows {
         let degrees = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
@@ -195,7 +204,7 @@ mod tests {
         };
         let part = Ingest { key: "load".into(), part: Some(Part { index: 0, count: 2 }), ..first };
         let doubt = Doubt::default();
-        let sending = Sending::new(&part, &doubt, rows, None, Some(before), Instant::now());
+        let sending = Sending::new(&part, &doubt, rows, RELAY, Some(before), Instant::now());
         let hedge = async {
             has_begun.await.unwrap();
             store.clone().change(Change::Drop("stars".into()), before).await.unwrap();
@@ -224,7 +233,7 @@ mod tests {
         let before = store.clone().ingest(first, star()).await.unwrap().receipt.version.into();
         store.clone().change(Change::Drop("stars".into()), before).await.unwrap();
         let (ingest, doubt) = (Ingest::new("stars", "b"), Doubt::default());
-        let sending = Sending::new(&ingest, &doubt, star, None, Some(before), Instant::now());
+        let sending = Sending::new(&ingest, &doubt, star, RELAY, Some(before), Instant::now());
         let sent = sending.try_at(Peer::<dyn Service>::new("only", store), None).await;
         assert_eq!(sent.flatten().map(|receipt| receipt.rows), Ok(1));
     }
@@ -236,7 +245,7 @@ mod tests {
         let ((store, _lock), ingest) = (opened.unwrap(), Ingest::new("stars", "a"));
         let stored = store.clone().ingest(ingest.clone(), star()).await.unwrap().receipt.version;
         let (gateway, doubt) = (Peer::<dyn Service>::new("only", store.clone()), Doubt::default());
-        let sending = Sending::new(&ingest, &doubt, star, None, None, Instant::now());
+        let sending = Sending::new(&ingest, &doubt, star, RELAY, None, Instant::now());
         assert!(sending.try_at(gateway.clone(), None).await.flatten().is_ok());
         store.clone().change(Change::Drop("stars".into()), stored.into()).await.unwrap();
 

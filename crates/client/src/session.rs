@@ -17,6 +17,7 @@ use skyweave_store::fresh_id;
 use tokio::time::{Instant, timeout};
 
 use crate::Courier;
+use crate::courier::Way;
 use crate::crowd::{Circumstances, Crowd};
 use crate::detours::Detours;
 use crate::doubt::{Doubt, in_doubt};
@@ -217,9 +218,13 @@ impl Session {
         let (as_of, left) = (as_of.or_else(heard), Instant::now());
         (ingest.hints.is_backlog, ingest.hints.window) =
             turn.as_ref().and_then(Turn::lane).unwrap_or_default();
-        let staged = match self.courier.as_ref().zip(row_count) {
-            Some((courier, count)) => courier.stage(&self.gateways, &ingest, &rows, count).await,
-            None => None,
+        let way = match self.courier.as_ref().zip(row_count) {
+            Some((courier, count)) => {
+                let time = persistence.in_all.saturating_sub(began.elapsed());
+                let way = courier.stage(&self.gateways, &ingest, (&rows, count), time).await;
+                way.inspect_err(|refusal| turn.iter().for_each(|turn| turn.note(Err(refusal))))?
+            }
+            None => Way::Relay(None),
         };
         persistence.in_all = persistence.in_all.saturating_sub(began.elapsed());
         let patch = ingest.hints.patch;
@@ -227,7 +232,7 @@ impl Session {
         ingest.hints.may_wait = patch.map(|_| persistence.in_all / 2);
         let ingest = &ingest;
         let urgency = match row_count {
-            _ if staged.is_some() => self.handovers.of(Patience::SHORT, 1),
+            _ if matches!(way, Way::Direct(_)) => self.handovers.of(Patience::SHORT, 1),
             _ if patch.is_some() || ingest.hints.is_backlog => {
                 let busy_percent = self.detours.highest_busy_percent();
                 let is_backlog = ingest.hints.is_backlog;
@@ -239,7 +244,7 @@ impl Session {
             Some(..=MOST_ROWS_OF_A_SMALL_PART) => Patience::BRIEF.into(),
             _ => Patience::LONG.into(),
         };
-        let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
+        let sending = Sending::new(ingest, doubt, rows, way, as_of, began);
         let note = |sent: &Result<Result<Receipt>>| {
             // A gateway sees only the end of a visit that went straight to the nodes.
             let widening = |receipt: &Receipt| match is_small {

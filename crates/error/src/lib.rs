@@ -50,7 +50,7 @@ impl Error {
         let path = path.display();
         match cause.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
-                Self::unavailable(format!(
+                Self::full(format!(
                     "the disk is full: cannot write {path} ({cause}); free some space and try again"
                 ))
             }
@@ -95,8 +95,15 @@ impl Error {
 
     /// A failure that may pass, with the `cause` that says how to go on.
     pub fn because(cause: Cause, problem: impl Display) -> Self {
-        let message = format!("{}{problem}", cause.label());
-        Self::Unavailable(Setback { message, cause, retry_after_ms: 0 })
+        Self::Unavailable(Setback::new(cause, format!("{}{problem}", cause.label())))
+    }
+
+    /// A refusal for want of room on a disk.
+    pub fn full(problem: impl Display) -> Self {
+        Self::Unavailable(Setback {
+            is_full: true,
+            ..Setback::new(Cause::Other, problem.to_string())
+        })
     }
 
     /// A failure with [`Cause::Internal`].
@@ -157,6 +164,11 @@ impl Error {
     /// Whether this has [`Cause::Overloaded`].
     pub fn is_overload(&self) -> bool {
         self.cause() == Some(Cause::Overloaded)
+    }
+
+    /// Whether this is a refusal for want of room on a disk.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::Unavailable(Setback { is_full: true, .. }))
     }
 
     /// Whether this has [`Cause::Outdated`].

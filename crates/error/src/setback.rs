@@ -15,6 +15,9 @@ pub struct Setback {
     /// How long the caller had best wait before it tries again. It is zero if that is not known.
     #[serde(default)]
     pub retry_after_ms: u16,
+    /// Whether a disk is full. This is no [`Cause`], because clients of release 0.6 must be able to read it.
+    #[serde(default)]
+    pub is_full: bool,
 }
 
 /// The causes that call for something other than simply trying again.
@@ -68,9 +71,16 @@ impl Cause {
     }
 }
 
+impl Setback {
+    /// A setback of which nothing more is known than its `cause`.
+    pub fn new(cause: Cause, message: String) -> Self {
+        Self { message, cause, retry_after_ms: 0, is_full: false }
+    }
+}
+
 impl From<&str> for Setback {
     fn from(message: &str) -> Self {
-        Self { message: message.to_owned(), cause: Cause::Other, retry_after_ms: 0 }
+        Self::new(Cause::Other, message.to_owned())
     }
 }
 

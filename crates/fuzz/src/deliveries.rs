@@ -36,7 +36,7 @@ pub(crate) fn feed(input: &[u8]) -> bool {
 }
 
 fn distort_outline(bytes: &mut Unstructured<'_>, outline: &mut Outline) -> Result<()> {
-    let Outline { visit, cuts } = outline;
+    let Outline { visit, cuts, .. } = outline;
     let (number, rows) = (bytes.choose_index(cuts.len())?, *bytes.choose(&[0, 1, 999, u32::MAX])?);
     let (cell, home_rows, margin_rows) = &mut cuts[number];
     match bytes.int_in_range(0..=15)? {

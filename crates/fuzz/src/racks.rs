@@ -172,7 +172,7 @@ impl Racks {
         let cuts = all.cuts.iter().map(|cut| (cut.cell, cut.home_rows, cut.margin_rows)).collect();
         let segment = |number| without_keys(all.segment(number).unwrap(), layout);
         let segments = (0..all.cuts.len()).map(segment).collect();
-        Cargo { outline: Outline { visit, cuts }, segments }
+        Cargo { outline: Outline { visit, cuts, bytes: 0 }, segments }
     }
 
     /// Each order's delivery to its first stop, or none if the visit is to be relayed.

@@ -54,7 +54,7 @@ impl StorageNode {
             return Err(invalid!("a delivery is not as its order says; cut the visit again"));
         }
         if brief.epoch.0 < self.fence.load(Relaxed) {
-            return Err(Error::Unavailable("the order has expired; get another".into()));
+            return Err(Error::outdated("the order has expired; get another"));
         }
         let staging =
             delivery.stored_as.filter(|_| !delivery.is_first).unwrap_or_else(StagingId::fresh);
@@ -100,11 +100,18 @@ impl StorageNode {
             let copy = Delivery { disk, is_first: false, ..delivery.clone() };
             async move { peer.far.deliver(copy).await.map(drop) }
         };
-        let (hedge, bytes) = (&self.passing_on.visits, delivery.rows.iter().map(batch_bytes).sum());
-        let passed_on = self.pass_on((&order.chain, here), &delivery.slow, (hedge, bytes), copy);
+        let (hedges, bytes) =
+            (&self.passing_on.visits, delivery.rows.iter().map(batch_bytes).sum());
+        let passed_on = self.pass_on((&order.chain, here), &delivery.slow, (hedges, bytes), copy);
         let passed_on = passed_on.inspect(|_| lap("copy")).map(Ok);
         let (holders, (rows, matches, mut audit)) = tokio::try_join!(passed_on, done_here)?;
-        let Some(holders) = holders else { return Ok(Delivered::default()) };
+        let holders = match holders {
+            Ok(holders) => holders,
+            // An error would have the sender try the next stop, which needs the same copies.
+            Err(failure) => {
+                return Ok(Delivered { failure: Some(failure), ..Delivered::default() });
+            }
+        };
         let held = |(segment, rows): (&Segment, &RecordBatch)| Segment {
             id: staging.segment(segment.id.number),
             bytes: batch_bytes(rows) as u64,
@@ -124,7 +131,7 @@ impl StorageNode {
             ["keys", "store", "join", "copy"].iter().position(|of| of == phase)
         });
         let (voucher, matches) = (Some(voucher), matches.unwrap_or_default());
-        Delivered { voucher, matches, abridged: Vec::new(), timings }
+        Delivered { voucher, matches, timings, ..Delivered::default() }
             .abridge(&rows, brief.layout.id)
     }
 

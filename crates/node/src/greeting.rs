@@ -20,6 +20,14 @@ const USAGE_LASTS: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Greetings(Arc<Mutex<Option<(Usage, Instant)>>>);
 
+impl Greetings {
+    /// Has the next greeting measure the disk again, so that gateways soon hear that it is full.
+    pub(super) fn forget_usage(&self) {
+        // If the lock is taken, the next write that is refused does this.
+        self.0.try_lock().iter_mut().for_each(|measured| **measured = None);
+    }
+}
+
 impl StorageNode {
     /// A greeting must not wait behind writes, for a node that is only busy has not failed.
     pub(super) async fn answer_greeting(&self, mut hello: Hello) -> Result<Greeting> {

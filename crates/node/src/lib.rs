@@ -201,8 +201,11 @@ impl StorageNode {
         let kib = (bytes >> 10).clamp(LEAST_WAITING_KIB, MOST_WAITING_KIB) as u32;
         let free_kib = &self.free_kib[Priority::current() as usize];
         take_turn(free_kib, kib, WAIT_FOR_ROOM).await.ok_or_else(|| {
-            let name = &self.name;
-            Error::unavailable(format!("the disk of node {name} is not keeping up; try again"))
+            let problem = format!("the disk of node {} is not keeping up; try again", self.name);
+            match self.store.condition().fault() {
+                Some(_) => Error::unavailable(problem),
+                None => Error::overloaded(problem),
+            }
         })
     }
 
@@ -215,7 +218,11 @@ impl StorageNode {
     ) -> Result<()> {
         let bytes = segments.iter().map(|(_, rows)| rows.bytes()).sum();
         let names: Vec<_> = segments.iter().map(|(id, _)| *id).collect();
-        let written = self.on_disk(bytes, move |store| store.stage_each(epoch, &segments)).await?;
+        let written = self.on_disk(bytes, move |store| store.stage_each(epoch, &segments)).await;
+        if written.as_ref().is_err_and(Error::is_full) {
+            self.greetings.forget_usage();
+        }
+        let written = written?;
         metrics::counter!("skyweave_bytes_written_total", "work" => work).increment(written);
         self.incarnation.note_confirmed(epoch, names.into_iter());
         Ok(())

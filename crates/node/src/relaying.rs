@@ -22,20 +22,20 @@ const LOWEST_BAR_OF_A_VISIT: Duration = Duration::from_millis(30);
 /// A group's log segment on a stand-in costs a further call to whoever reads its neighbours.
 const LOWEST_BAR_OF_A_GROUP: Duration = Duration::from_millis(100);
 
-/// When a stand-in is asked for each kind of copy. All kinds draw on one budget.
+/// When a stand-in is asked for each kind of copy and each priority. All kinds draw on one budget.
 pub(super) struct PassingOn {
-    pub(super) visits: Hedge,
-    groups: Hedge,
-    backlogs: Hedge,
+    pub(super) visits: [Hedge; 2],
+    groups: [Hedge; 2],
 }
 
 impl Default for PassingOn {
     fn default() -> Self {
         let budget = Arc::new(RepeatBudget::default());
-        // A gateway takes over from silent nodes.
-        let hedge = |lowest_bar| Hedge::new(lowest_bar, Patience::BRIEF.silence, budget.clone());
-        let [visits, groups] = [LOWEST_BAR_OF_A_VISIT, LOWEST_BAR_OF_A_GROUP].map(hedge);
-        Self { visits, groups, backlogs: Hedge::for_a_backlog(Patience::BRIEF.silence, budget) }
+        let hedges = |bar| [Hedge::new(bar, budget.clone()), Hedge::for_a_backlog(budget.clone())];
+        // A group's gateway takes over from silent nodes. A visit's sender would have to relay it all.
+        let groups =
+            hedges(LOWEST_BAR_OF_A_GROUP).map(|of| of.giving_up_after(Patience::BRIEF.silence));
+        Self { visits: hedges(LOWEST_BAR_OF_A_VISIT), groups }
     }
 }
 
@@ -63,20 +63,20 @@ impl StorageNode {
         };
         let bytes = stage.segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
         let passed_on = self.pass_on((&chain, here), slow, (&self.passing_on.groups, bytes), copy);
-        tokio::try_join!(passed_on.map(Ok), stored).map(|(holders, ())| holders)
+        tokio::try_join!(passed_on.map(|holders| Ok(holders.ok())), stored)
+            .map(|(holders, ())| holders)
     }
 
     /// Has each of the other stops `copy` the rows, or else a spare, or else its rack mate. Each is asked
-    /// once those before it are late, and the `slow` ones last. Gives all the holders, if enough answer.
+    /// once those before it are late, and the `slow` ones last. Gives all the holders, or why a copy failed.
     pub(super) async fn pass_on<Copied: Future<Output = Result<()>>>(
         &self,
         (chain, here): (&Chain, &Stop),
         slow: &[DiskId],
-        (hedge, bytes): (&Hedge, usize),
+        (hedges, bytes): (&[Hedge; 2], usize),
         copy: impl Fn(NodePeer, DiskId) -> Copied,
-    ) -> Option<Holders> {
-        let is_live = Priority::current() == Priority::High;
-        let hedge = if is_live { hedge } else { &self.passing_on.backlogs };
+    ) -> Result<Holders> {
+        let hedge = &hedges[Priority::current() as usize];
         let (taken, copy) = (&Mutex::new(Holders::from_iter([here.holder])), &copy);
         let fill = |mut candidates: Vec<Stop>| async move {
             candidates.sort_by_key(|stop| slow.contains(&stop.disk));
@@ -102,7 +102,7 @@ impl StorageNode {
         };
         let seats: Vec<_> = chain.candidates_beside(here).map(fill).collect();
         let filled = try_join_all(seats).await;
-        filled.inspect_err(|error| tracing::warn!(%error, "cannot pass rows on")).ok()?;
-        Some(taken.lock().clone())
+        filled.inspect_err(|error| tracing::warn!(%error, "cannot pass rows on"))?;
+        Ok(taken.lock().clone())
     }
 }

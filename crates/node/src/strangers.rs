@@ -12,9 +12,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::StorageNode;
 
-/// Past this much in deliveries, another waits a moment, and is then refused.
+/// Past this much in deliveries, another waits in line.
 const MOST_DELIVERED_KIB: usize = 512 << 10;
-const WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
+
+/// Its rows have arrived already, and a refusal has them sent again, so that comes late. But it must
+/// come before the sender takes the node to be stuck.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
 
 /// So a node works on no more small deliveries at once than a gateway does on batches.
 const LEAST_DELIVERED_KIB: usize = 2 << 10;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use skyweave_sky::Cell;
 
-use crate::Priority;
+use crate::{Priority, RelayReason};
 
 /// A cell of this order is about 15 degrees wide, so most of a telescope's fields lie in one.
 const ORDER_OF_A_FIELD: u8 = 2;
@@ -53,6 +53,9 @@ pub struct Hints {
     /// How many such batches its connection may have under way, or 0 if that is not known.
     #[serde(default)]
     pub window: u16,
+    /// Why it does not go straight to the nodes, if it is a visit that might have. This is only counted.
+    #[serde(default)]
+    pub relay_reason: Option<RelayReason>,
 }
 
 impl Hints {

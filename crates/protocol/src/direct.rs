@@ -15,6 +15,7 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Audit;
+use skyweave_error::Error;
 use skyweave_ledger::{Fingerprint, Layout, MatchList, Position, Segment, Version};
 use skyweave_query::{Binding, Unit};
 use skyweave_sky::{Cell, Tiling};
@@ -80,6 +81,29 @@ pub struct Outline {
     pub visit: Visit,
     /// Each cell that has any of it, in order, with its home rows and its margin rows.
     pub cuts: Vec<(Cell, u32, u32)>,
+    /// How much room one copy of all that needs, or 0 if its sender does not say.
+    #[serde(default)]
+    pub bytes: u64,
+}
+
+/// Why a visit goes through a gateway. That costs far more than the direct route, so a cluster that
+/// is only busy or full is never a reason.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelayReason {
+    /// The direct route cannot take such a visit, or its sender has no links to the nodes yet.
+    Unsuitable,
+    /// Its nodes are out of reach or stuck, or a gateway has refused their vouchers.
+    Broken,
+}
+
+impl RelayReason {
+    /// What the metrics call it.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Unsuitable => "unsuitable",
+            Self::Broken => "broken",
+        }
+    }
 }
 
 /// What a gateway makes of an outline. With neither part, the visit is to go through a gateway.
@@ -179,6 +203,9 @@ pub struct Delivered {
     pub abridged: Vec<usize>,
     /// Where the node's time went. Of what it did at once, each gets the time since the last ended.
     pub timings: Timings,
+    /// If there is no voucher, why a copy could not be made.
+    #[serde(default)]
+    pub failure: Option<Error>,
 }
 
 /// A node's word that an order has been carried out.

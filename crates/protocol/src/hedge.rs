@@ -28,21 +28,27 @@ const HIGHEST_BAR: Duration = Duration::from_secs(1);
 pub struct Hedge {
     lowest_bar: Duration,
     bar_microseconds: AtomicU64,
-    give_up_after: Duration,
+    give_up_after: Option<Duration>,
     budget: Arc<RepeatBudget>,
 }
 
 impl Hedge {
-    /// For calls that are never hedged before `lowest_bar`, and whose caller has another way once
-    /// each peer in turn has been silent for `give_up_after`.
-    pub fn new(lowest_bar: Duration, give_up_after: Duration, budget: Arc<RepeatBudget>) -> Self {
+    /// For calls that are never hedged before `lowest_bar`. A busy peer can be silent for seconds, so
+    /// a race is given up only when every peer is [out of reach](Peer::is_out_of_reach).
+    pub fn new(lowest_bar: Duration, budget: Arc<RepeatBudget>) -> Self {
         let bar_microseconds = AtomicU64::new(lowest_bar.as_micros() as u64);
-        Self { lowest_bar, bar_microseconds, give_up_after, budget }
+        Self { lowest_bar, bar_microseconds, give_up_after: None, budget }
+    }
+
+    /// The same, for a caller that has another cheap way once each peer in turn has kept such `silence`.
+    #[must_use]
+    pub fn giving_up_after(self, silence: Duration) -> Self {
+        Self { give_up_after: Some(silence), ..self }
     }
 
     /// For the calls of a backlog. They are slow by design, so they must not raise the bar of live ones.
-    pub fn for_a_backlog(give_up_after: Duration, budget: Arc<RepeatBudget>) -> Self {
-        Self::new(HIGHEST_BAR, give_up_after, budget)
+    pub fn for_a_backlog(budget: Arc<RepeatBudget>) -> Self {
+        Self::new(HIGHEST_BAR, budget)
     }
 
     /// The budget that pays for its hedges.
@@ -95,9 +101,7 @@ impl Hedge {
         let all_silent = async {
             // One after another, so that those who have not been called are not pinged for nothing.
             for peer in &peers {
-                let is_known = peer.is_silent(Patience::SHORT);
-                let silence = if is_known { Patience::SHORT.silence } else { self.give_up_after };
-                peer.falls_silent(silence).await;
+                self.gives_up_on(peer).await;
             }
         };
         let (winner, answer) = tokio::select! {
@@ -116,6 +120,14 @@ impl Hedge {
         peers[winner].note_in_time();
         self.scale(FALL_PER_CALL);
         Ok(answer)
+    }
+
+    async fn gives_up_on<Far: Ping + ?Sized>(&self, peer: &Arc<Peer<Far>>) {
+        let first = self.give_up_after.filter(|_| !peer.is_silent(Patience::SHORT));
+        peer.falls_silent(first.unwrap_or(Patience::SHORT.silence)).await;
+        while self.give_up_after.is_none() && !peer.is_out_of_reach() {
+            peer.falls_silent(Patience::SHORT.silence).await;
+        }
     }
 
     /// Ends when a call that begins now has passed the bar, as that then stands.
@@ -165,7 +177,8 @@ mod tests {
     }
 
     fn hedge() -> Hedge {
-        Hedge::new(Duration::from_millis(30), Duration::from_millis(400), Arc::default())
+        Hedge::new(Duration::from_millis(30), Arc::default())
+            .giving_up_after(Duration::from_millis(400))
     }
 
     /// How long a race took, or how long it took to fail.
@@ -242,6 +255,34 @@ mod tests {
         assert_eq!(race_ms(&hedge, &peers).await, Ok(40));
         sleep(Duration::from_millis(300)).await;
         assert_eq!(race_ms(&hedge, &peers).await, Ok(10));
+    }
+
+    /// A peer that is too busy to answer a ping, though its line carries bytes.
+    struct Swamped;
+
+    #[async_trait]
+    impl Ping for Swamped {
+        async fn ping(&self) -> Result<DiskCondition> {
+            std::future::pending().await
+        }
+
+        fn quiet_for(&self) -> Duration {
+            Duration::ZERO
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_race_waits_for_swamped_peers_but_not_for_those_out_of_reach() {
+        let hedge = Hedge::new(Duration::from_millis(30), Arc::default());
+        let swamped = vec![Peer::new("", Arc::new(Swamped))];
+        let call = async |_| {
+            sleep(Duration::from_secs(8)).await;
+            Ok(())
+        };
+        assert_eq!(hedge.race(swamped, 0, call).await, Ok(()));
+        let gone = peers(&[FOR_EVER]);
+        assert!(race_ms(&hedge, &gone).await.is_err_and(|ms| ms < 3500));
+        assert_eq!(race_ms(&hedge, &gone).await, Err(200));
     }
 
     #[tokio::test(start_paused = true)]

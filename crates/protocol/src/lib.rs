@@ -45,8 +45,8 @@ pub use chores::{Errand, Made, RowsDigest, SegmentList, Stock, Sweep, WRITES_AT_
 pub use clock::machine_time;
 pub use delays::{SLOW_VISIT, waited_for};
 pub use direct::{
-    Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, Remainder, Route, Visit,
-    Voucher,
+    Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, RelayReason, Remainder,
+    Route, Visit, Voucher,
 };
 pub use expected::{Expected, ListDigest};
 pub use flushing::{Flush, Images, Transfer};

@@ -205,6 +205,17 @@ impl<Far: Ping + ?Sized> Peer<Far> {
         Duration::from_millis(self.silence_ms.load(Relaxed)) >= patience.silence
     }
 
+    /// Whether it has long been silent, and its line has carried nothing either. One that is only
+    /// swamped still takes and sends bytes.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.is_silent(Patience::LONG) && self.far.quiet_for() >= Patience::LONG.silence
+    }
+
+    /// Whether it answers a ping. One that is known to be out of reach is not waited for.
+    pub async fn answers(&self) -> bool {
+        !self.is_out_of_reach() && self.check(self.far.ping()).await.is_ok()
+    }
+
     /// Where it is.
     pub fn address(&self) -> &str {
         &self.address

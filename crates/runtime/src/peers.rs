@@ -50,14 +50,14 @@ impl Peers {
         self.most.min(nodes)
     }
 
-    /// Those that have been silent for longer than `patience` allows.
-    pub fn suspects(&self, patience: Patience) -> Vec<NodePeer> {
+    /// Those that are [out of reach](Peer::is_out_of_reach).
+    pub fn out_of_reach(&self) -> Vec<NodePeer> {
         let known = self.known.lock();
         known
             .by_address
             .values()
             .map(|(peer, _)| peer)
-            .filter(|peer| peer.is_suspect(patience))
+            .filter(|peer| peer.is_out_of_reach())
             .cloned()
             .collect()
     }

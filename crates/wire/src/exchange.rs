@@ -170,12 +170,7 @@ fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
     }
     // A port says this only of a call that has changed nothing.
     if status.metadata().contains_key(crate::door::OVERLOADED) {
-        let message = status.message().to_owned();
-        return Error::Unavailable(Setback {
-            message,
-            cause: Cause::Overloaded,
-            retry_after_ms: 0,
-        });
+        return Error::Unavailable(Setback::new(Cause::Overloaded, status.message().to_owned()));
     }
     let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
     let cause = causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string);

@@ -239,7 +239,11 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
         [
             gateway.clone().ingest(ingest, rows).await.err(),
             gateway.clone().chart("optical".into()).await.err(),
-            gateway.clone().route(Outline { visit: forged.visit(), cuts: Vec::new() }).await.err(),
+            gateway
+                .clone()
+                .route(Outline { visit: forged.visit(), cuts: Vec::new(), bytes: 0 })
+                .await
+                .err(),
             gateway.clone().hand_over(forged.handover()).await.err(),
             gateway.clone().receipt("optical".into(), "k".into()).await.err(),
             gateway.clone().catalogs().await.err(),

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use skyweave_error::Result;
-use skyweave_protocol::{Access, Chart, Connect, Patience, Peer, Service};
+use skyweave_protocol::{Access, Chart, Connect, Peer, Service};
 use skyweave_runtime::Peers;
 use skyweave_sky::Cell;
 use tokio::time::{Instant, timeout};
@@ -146,7 +146,7 @@ fn most_linked_nodes() -> usize {
 
 /// A sender behind a firewall finds every node silent. It asks one again with each visit.
 pub(super) fn are_in_reach(chart: &Chart, nodes: &Peers) -> bool {
-    let mut silent = nodes.suspects(Patience::LONG);
+    let mut silent = nodes.out_of_reach();
     if 2 * silent.len() <= nodes.room_among(chart.nodes.len()) {
         return true;
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use skyweave_batch::{Chunk, Cuts, Intake, Purpose, Run, Sharing};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_protocol::Rows;
 use skyweave_runtime::Workers;
@@ -30,13 +30,14 @@ pub(super) struct Sorted {
 
 impl Sorted {
     /// Checks and sorts a table of about `row_count` rows, for the catalog that has `layout`.
+    /// Gives nothing if the table is too large.
     pub(super) async fn new(
         Rows { heading, mut batches }: Rows,
         row_count: usize,
         layout: &Arc<Layout>,
         may_evolve: bool,
         workers: &Workers,
-    ) -> Result<Self> {
+    ) -> Result<Option<Self>> {
         let purpose = Purpose::append(layout, may_evolve);
         let intake = Intake::new(&heading.schema, &heading.names, purpose)?;
         if intake.layout != *layout {
@@ -48,7 +49,7 @@ impl Sorted {
         while let Some(mut batch) = batches.try_next().await? {
             bytes += intake.weigh(&batch)?;
             if bytes > MOST_BYTES {
-                return Err(Error::Unavailable("the visit is too large to cut here".into()));
+                return Ok(None);
             }
             while batch.num_rows() > 0 {
                 let (first_row, room) = (rows as u64, chunk_rows - rows % chunk_rows);
@@ -72,7 +73,7 @@ impl Sorted {
         let (runs, fingerprints): (Vec<_>, Vec<_>) =
             try_join_all(chunks.into_iter().map(sort)).await?.into_iter().unzip();
         intake.finish().and_then(|()| intake.check_ranges())?;
-        Ok(Self { runs, layout: layout.clone(), fingerprint: fingerprints.into_iter().sum() })
+        Ok(Some(Self { runs, layout: layout.clone(), fingerprint: fingerprints.into_iter().sum() }))
     }
 
     /// The recipes of its segments in `tiling`.

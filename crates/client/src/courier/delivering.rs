@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, TryFutureExt, select_ok};
+use futures::future::{BoxFuture, TryFutureExt, ready, select_ok};
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use skyweave_batch::{Cuts, without_keys};
 use skyweave_error::{Error, Result};
@@ -38,7 +39,7 @@ pub(super) struct Round {
 impl Round {
     /// Delivers to whichever of the order's own nodes should be quickest, and to another stop if
     /// that one is slow.
-    pub(super) async fn deliver(self: Arc<Self>, order: Sealed<Order>) -> Result<Delivered> {
+    pub(super) async fn deliver(&self, order: &Sealed<Order>) -> Result<Delivered> {
         let Order { segments, chain: Chain { stops, .. }, .. } = order.read()?;
         let build = |number| Ok(without_keys(self.cuts.segment(number)?, &self.layout));
         let rows = segments.iter().map(|of| build(of.id.number as usize));
@@ -89,9 +90,18 @@ impl Round {
             self.slowness.note(disk, bytes, took);
         }
         if delivered.voucher.is_none() {
-            return Err(Error::Unavailable("too few of an order's nodes answer".into()));
+            let unexplained = || Error::Unavailable("too few of an order's nodes answer".into());
+            return Err(delivered.failure.unwrap_or_else(unexplained));
         }
         delivered.restore(&rows, self.layout.id)
+    }
+
+    /// Whether any node that could be given `order` answers a ping.
+    pub(super) async fn is_in_reach(&self, order: &Sealed<Order>) -> bool {
+        let stops = order.read().into_iter().flat_map(|order| order.chain.stops);
+        let peers = stops.filter_map(|stop| self.nodes.get(&stop.address).ok());
+        let pings = peers.map(|peer| async move { peer.answers().await });
+        FuturesUnordered::from_iter(pings).any(ready).await
     }
 }
 
@@ -110,7 +120,7 @@ async fn first_free(asked: Vec<BoxFuture<'_, Result<()>>>) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::{FutureExt, pending, ready};
+    use futures::future::{FutureExt, pending};
     use tokio::time::sleep;
 
     use super::*;

@@ -1,9 +1,12 @@
 //! The sender's part of the direct route: it takes a visit's rows straight to their nodes.
 //!
-//! This is only ever a short cut. Nothing here commits, so whatever goes wrong, the same rows can
-//! still go through a gateway, which is also the one to say what is wrong with them.
+//! Nothing here commits, so the same rows can always still go through a gateway. But a few gateways
+//! relay far less than all the nodes can take, so a visit leaves this route only for a [`RelayReason`].
+//! While the cluster is busy or full, or has no gateway, the visit keeps what it has done, and waits.
+//! See journal/1100-keeping-the-visit.md.
 
 mod charts;
+mod collecting;
 mod cutting;
 mod delivering;
 mod slowness;
@@ -12,23 +15,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use futures::FutureExt;
-use futures::stream::{FuturesUnordered, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{
-    Brief, Chart, Delivered, Handover, Hedge, Ingest, MOST_ROWS_OF_A_VISIT, Outline, Patience,
-    Receipt, RepeatBudget, Route, Rows, Sealed, Stopwatch, Timings, Visit, Voucher,
+    Backoff, Brief, Chart, Delivered, Handover, Hedge, Ingest, MOST_ROWS_OF_A_VISIT, Outline,
+    Patience, Receipt, RelayReason, Route, Rows, Sealed, Stopwatch, Timings, Visit, Voucher,
 };
 use skyweave_runtime::Workers;
-use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, sleep};
 
 pub use self::charts::Reach;
 use self::charts::{Charts, Known, are_in_reach};
+use self::collecting::Failure;
 use self::cutting::Sorted;
 use self::delivering::Round;
 use self::slowness::Slowness;
-use crate::gateways::{GatewayPeer, Gateways};
+use crate::gateways::{GatewayPeer, Gateways, Persistence};
 
 /// A chart is stale when a cell has split. It takes a crowd that needs many splits to try more often.
 const MOST_CUTTINGS: usize = 3;
@@ -37,12 +38,8 @@ const MOST_CUTTINGS: usize = 3;
 const LOWEST_BAR_OF_A_ROUTE: Duration = Duration::from_millis(30);
 const LOWEST_BAR_OF_A_DELIVERY: Duration = Duration::from_millis(60);
 
-/// The other way is slower, and for a large visit much slower, so a congested link is waited for.
-const GIVE_UP_AFTER: Duration = Duration::from_millis(600);
-
-/// Nodes that answer may still wait for ever on a stuck disk, and an order has few stand-ins. A
-/// gateway has more of them, so it is tried after this many times its own patience with a node.
-const MOST_SPELLS: u32 = 3;
+/// A node has had no room, or an order has expired. A gateway hears of the first within about a second.
+const BEFORE_ANOTHER_ROUTE: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 
 /// About what a gateway of one core takes. A large first visit waits up to that long for its links
 /// to the nodes, since opening those takes only a tenth of a second or so.
@@ -57,6 +54,29 @@ pub struct Courier {
     routing: Hedge,
     /// For live visits, and for a backlog's.
     delivering: [(Arc<Hedge>, Arc<Slowness>); 2],
+}
+
+/// How a batch's rows get to the nodes.
+#[derive(Clone)]
+pub(crate) enum Way {
+    /// They are there already.
+    Direct(Arc<Staged>),
+    /// A gateway is to relay them. There is a reason if the batch is a visit that might have gone directly.
+    Relay(Option<RelayReason>),
+}
+
+/// The gateways, and how long a visit may wait for them or for its nodes.
+#[derive(Clone, Copy)]
+struct Dealings<'a> {
+    gateways: &'a Gateways,
+    began: Instant,
+    time: Duration,
+}
+
+impl Dealings<'_> {
+    fn time_left(&self) -> Duration {
+        self.time.saturating_sub(self.began.elapsed())
+    }
 }
 
 /// A visit that is on its nodes' disks and has been matched there, but is not committed.
@@ -76,10 +96,10 @@ impl Courier {
 
     /// A courier for visits of at least `least_rows`.
     pub fn new(reach: Reach, workers: Workers, least_rows: u64) -> Self {
-        let routing = Hedge::new(LOWEST_BAR_OF_A_ROUTE, GIVE_UP_AFTER, Arc::default());
+        let routing = Hedge::new(LOWEST_BAR_OF_A_ROUTE, Arc::default());
         let delivering = [
-            Hedge::new(LOWEST_BAR_OF_A_DELIVERY, GIVE_UP_AFTER, Arc::default()),
-            Hedge::for_a_backlog(GIVE_UP_AFTER, Arc::default()),
+            Hedge::new(LOWEST_BAR_OF_A_DELIVERY, Arc::default()),
+            Hedge::for_a_backlog(Arc::default()),
         ];
         let delivering = delivering.map(|hedge| (Arc::new(hedge), Arc::default()));
         Self { charts: Charts::new(reach), workers, least_rows, routing, delivering }
@@ -90,14 +110,15 @@ impl Courier {
         self.charts.open_links(catalog, chart).await
     }
 
-    /// Stages and matches a batch, unless it had better go through a gateway.
+    /// Stages and matches a batch, unless it must go through a gateway. It is refused if the cluster
+    /// cannot take it within its `time`.
     pub(crate) async fn stage(
         &self,
         gateways: &Gateways,
         ingest: &Ingest,
-        rows: impl Fn() -> Rows,
-        row_count: u64,
-    ) -> Option<Staged> {
+        (rows, row_count): (impl Fn() -> Rows, u64),
+        time: Duration,
+    ) -> Result<Way> {
         let has_fitting_size = (self.least_rows..=MOST_ROWS_OF_A_VISIT).contains(&row_count);
         let is_plain = ingest.associate.is_none()
             && ingest.withdraws == skyweave_protocol::Withdraws::Nothing
@@ -107,49 +128,68 @@ impl Courier {
             && !ingest.wants_only_new
             && !ingest.has_guessed_types;
         if !is_plain || ingest.must_repeat || ingest.must_be_new || !has_fitting_size {
-            return None;
+            return Ok(Way::Relay(None));
         }
-        let catalog = &ingest.catalog;
+        let (catalog, dealings) =
+            (&ingest.catalog, Dealings { gateways, began: Instant::now(), time });
         let patience =
             (row_count >= LEAST_ROWS_TO_WAIT_FOR_LINKS).then(|| RELAYING_A_ROW * row_count as u32);
         if !self.charts.has_links(catalog, || gateways.in_order().remove(0), patience).await {
-            return None;
+            return Ok(UNSUITABLE);
         }
         if let Some(known) = self.charts.get(catalog) {
-            match self.stage_by(known, gateways, ingest, rows(), row_count).await {
+            match self.stage_by(known, dealings, ingest, rows(), row_count).await {
                 // The catalog or the whole cluster may have been made anew, with other columns.
                 Err(error) if !error.may_pass() => self.charts.forget(catalog),
-                Ok(Some(staged)) => return Some(staged),
-                _ => {
+                Ok(direct @ Way::Direct(_)) => return Ok(direct),
+                ended => {
                     self.charts.forget_unless_new(catalog);
-                    return None;
+                    return relay_unless_passing(ended);
                 }
             }
         }
         // A chart takes one round trip, which costs far less than relaying the rows.
-        let fetch = |gateway: GatewayPeer| gateway.far.clone().chart(catalog.clone());
-        let chart = self.routing.race(gateways.in_order(), 0, fetch).await.ok()??;
-        let known = self.charts.keep(catalog, chart);
-        self.stage_by(known, gateways, ingest, rows(), row_count).await.ok()?
+        let by_a_new_chart = async {
+            let fetch = |gateway: GatewayPeer| gateway.far.clone().chart(catalog.clone());
+            let Some(chart) = self.ask(dealings, fetch).await? else { return Ok(UNSUITABLE) };
+            let known = self.charts.keep(catalog, chart);
+            self.stage_by(known, dealings, ingest, rows(), row_count).await
+        };
+        relay_unless_passing(by_a_new_chart.await)
+    }
+
+    /// Asks the gateways until one answers. A relay would need one too, so their troubles are waited out.
+    async fn ask<T, Asked: Future<Output = Result<T>>>(
+        &self,
+        dealings: Dealings<'_>,
+        ask: impl Fn(GatewayPeer) -> Asked,
+    ) -> Result<T> {
+        match self.routing.race(dealings.gateways.in_order(), 0, &ask).await {
+            Err(error) if is_passing(&error) => {
+                let persistence = Persistence::in_all(dealings.time_left());
+                Box::pin(dealings.gateways.call(Patience::SHORT, persistence, &ask)).await
+            }
+            answer => answer,
+        }
     }
 
     async fn stage_by(
         &self,
         (mut chart, nodes): Known,
-        gateways: &Gateways,
+        dealings: Dealings<'_>,
         Ingest { catalog, key, matches, may_evolve, hints, .. }: &Ingest,
         rows: Rows,
         row_count: u64,
-    ) -> Result<Option<Staged>> {
-        if !are_in_reach(&chart, &nodes)
-            || skyweave_batch::needs_latest_columns(&rows.heading.schema)
-        {
-            return Ok(None);
+    ) -> Result<Way> {
+        if skyweave_batch::needs_latest_columns(&rows.heading.schema) {
+            return Ok(UNSUITABLE);
+        } else if !are_in_reach(&chart, &nodes) {
+            return Ok(BROKEN);
         }
         let mut stopwatch = Stopwatch::start();
-        let sorted =
-            Sorted::new(rows, row_count as usize, &chart.layout, *may_evolve, &self.workers)
-                .await?;
+        let sorting =
+            Sorted::new(rows, row_count as usize, &chart.layout, *may_evolve, &self.workers);
+        let Some(sorted) = sorting.await? else { return Ok(UNSUITABLE) };
         stopwatch.lap("sort");
         let visit = Visit {
             catalog: catalog.clone(),
@@ -161,20 +201,21 @@ impl Courier {
             fingerprint: sorted.fingerprint,
             may_evolve: *may_evolve,
         };
-        for _ in 0..MOST_CUTTINGS {
+        let (mut refinements, mut backoff) = (0, BEFORE_ANOTHER_ROUTE);
+        while refinements < MOST_CUTTINGS {
             let cuts = sorted.cut(&chart.tiling, &self.workers).await?;
             let sizes = cuts.cuts.iter().map(|cut| (cut.cell, cut.home_rows, cut.margin_rows));
-            let outline = Outline { visit: visit.clone(), cuts: sizes.collect() };
+            let bytes = cuts.cuts.iter().map(|cut| cut.bytes as u64).sum();
+            let outline = Outline { visit: visit.clone(), cuts: sizes.collect(), bytes };
             let route = |gateway: GatewayPeer| gateway.far.clone().route(outline.clone());
-            let Route { finer, orders } = self.routing.race(gateways.in_order(), 0, route).await?;
+            let Route { finer, orders } = self.ask(dealings, route).await?;
             self.charts.refine(catalog, &mut chart, &finer);
             let Some((brief, orders)) = orders else {
+                refinements += 1;
                 if finer.is_empty() { break } else { continue }
             };
             stopwatch.lap("route");
-            let routed = tokio::time::Instant::now();
-            let bytes = cuts.cuts.iter().map(|cut| cut.bytes as u64).sum();
-            let at_most = MOST_SPELLS * Patience::SHORT.storing(bytes).at_most;
+            let routed = Instant::now();
             let (hedge, slowness) = self.delivering[usize::from(hints.is_backlog)].clone();
             let round = Arc::new(Round {
                 nodes: nodes.clone(),
@@ -185,42 +226,43 @@ impl Courier {
                 layout: chart.layout.clone(),
                 brief: brief.clone(),
             });
-            let start = |order| {
-                let delivered = AbortOnDropHandle::new(tokio::spawn(round.clone().deliver(order)));
-                async { delivered.await.map_err(Error::internal)? }
+            let delivered = match round.collect(orders, bytes, dealings.time_left()).await {
+                Ok(delivered) => delivered,
+                Err(Failure::Refused(refusal)) => return Err(refusal),
+                Err(Failure::Broken) => return Ok(BROKEN),
+                Err(Failure::NeedsOtherOrders(refusal)) => {
+                    let pause = backoff.fail();
+                    if pause >= dealings.time_left() {
+                        return Err(refusal);
+                    }
+                    sleep(pause).await;
+                    continue;
+                }
             };
-            let delivered: FuturesUnordered<_> = orders.into_iter().map(start).collect();
-            let delivered = collect(delivered, at_most, round.hedge.budget()).await?;
-            let Some(delivered) = delivered else { break };
             stopwatch.lap("link");
             let is_slow = routed.elapsed() >= skyweave_protocol::SLOW_VISIT;
             let waited_for = if is_slow { nodes.waited_for(routed) } else { Vec::new() };
-            return Ok(Some(Staged {
-                waited_for,
-                ..Staged::new(brief, delivered, stopwatch.stop())
-            }));
+            let staged = Staged { waited_for, ..Staged::new(brief, delivered, stopwatch.stop()) };
+            return Ok(Way::Direct(staged.into()));
         }
-        Ok(None)
+        Ok(UNSUITABLE)
     }
 }
 
-/// What came of all the deliveries, unless none has ended for `at_most`. To send the rows through a
-/// gateway is then a repeat like any other, so they are waited for until the `budget` allows one.
-async fn collect(
-    mut deliveries: FuturesUnordered<impl Future<Output = Result<Delivered>>>,
-    at_most: Duration,
-    budget: &Arc<RepeatBudget>,
-) -> Result<Option<Vec<Delivered>>> {
-    let mut all = Vec::new();
-    loop {
-        tokio::select! {
-            biased;
-            next = deliveries.try_next() => match next? {
-                Some(delivered) => all.push(delivered),
-                None => return Ok(Some(all)),
-            },
-            _ = sleep(at_most).then(|()| budget.draw()) => return Ok(None),
-        }
+const UNSUITABLE: Way = Way::Relay(Some(RelayReason::Unsuitable));
+const BROKEN: Way = Way::Relay(Some(RelayReason::Broken));
+
+/// Whether waiting may end the trouble.
+fn is_passing(error: &Error) -> bool {
+    error.may_pass() && !error.is_internal()
+}
+
+/// A gateway is the one to say what is wrong with a visit, and it may not meet the same defect.
+fn relay_unless_passing(ended: Result<Way>) -> Result<Way> {
+    match ended {
+        Err(error) if error.is_internal() => Ok(BROKEN),
+        Err(error) if !is_passing(&error) => Ok(UNSUITABLE),
+        ended => ended,
     }
 }
 

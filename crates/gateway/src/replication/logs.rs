@@ -37,12 +37,9 @@ pub(crate) struct Relaying {
 
 impl Relaying {
     pub(super) fn new(budget: Arc<RepeatBudget>) -> Self {
-        let silence = Patience::BRIEF.silence;
-        let live = Hedge::new(LOWEST_BAR, silence, budget.clone());
-        Self {
-            hedges: [live, Hedge::for_a_backlog(silence, budget)],
-            backoff: AFTER_FAILURES.into(),
-        }
+        let hedges = [Hedge::new(LOWEST_BAR, budget.clone()), Hedge::for_a_backlog(budget)];
+        let hedges = hedges.map(|hedge| hedge.giving_up_after(Patience::BRIEF.silence));
+        Self { hedges, backoff: AFTER_FAILURES.into() }
     }
 
     fn hedge(&self) -> &Hedge {

@@ -29,6 +29,10 @@ impl Writer {
         let user = ingest.author.as_ref().map(|author| author.user.clone());
         self.relief.check(user, ingest.hints, self.view.busy_percent())?;
         let mut arrival = self.arrive(ingest).await?;
+        if let Some(reason) = ingest.hints.relay_reason {
+            metrics::counter!("skyweave_relayed_visits_total", "reason" => reason.label())
+                .increment(1);
+        }
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await;
         let stored = stored.or_else(|refusal| self.stored_despite(ingest, refusal))?;
         let mut acknowledgement = self.receipts.acknowledge(ingest, stored, &[], arrival).await?;

@@ -93,18 +93,14 @@ impl Writer {
         tasks: Vec<Arc<Task>>,
         seal: &Seal,
     ) -> Result<Route> {
-        let Outline { visit, cuts } = outline;
+        let Outline { visit, cuts, bytes } = outline;
         let catalog = charted(state, &visit)?;
         let policy = self.view.tiling_policy(state);
         // Only a gateway that sees a table's own columns can tell whether it brings its rows' objects, or too large a radius.
         if state.catalogs.companion(&visit.catalog, state.version()).is_some()
             || visit.matches.iter().any(|wanted| wanted.takes_radii_from(&visit.catalog))
             || cuts.len() > MOST_CUTS
-            || !self.has_credit(
-                state,
-                &visit.catalog,
-                cuts.iter().map(|&(cell, ..)| cell).collect(),
-            )
+            || catalog.batch(&visit.key)?.is_some()
             || visit.fingerprint.rows > MOST_ROWS_OF_A_VISIT
             || cuts.iter().any(|&(cell, ..)| cell.order() > policy.deepest_order())
         {
@@ -113,22 +109,33 @@ impl Writer {
         if is_too_fine(state, &policy, &cuts) {
             return Err(invalid!("the chart is finer than its rows call for; get another"));
         }
+        let added = cuts.iter().map(|&(cell, ..)| cell).collect();
+        match self.refusal_for_debt(state, &visit.catalog, added) {
+            Some(refusal) if refusal.is_overload() => {
+                metrics::counter!("skyweave_overloads_total").increment(1);
+                return Err(refusal);
+            }
+            // This one does not pass, and only a relay can tell which of the segments are small.
+            Some(_) => return Ok(Route::default()),
+            None => {}
+        }
         let finer = cuts.iter().flat_map(|&(cell, rows, _)| finer(state, &policy, cell, rows));
         let finer = finer.collect();
 
         let (members, staging) = (&state.members, StagingId::fresh());
-        let is_suspect = |node| self.stager.is_suspect(members, node, Patience::BRIEF);
+        let is_suspect = |node| {
+            self.stager.is_suspect(members, node, Patience::BRIEF)
+                || !self.view.roster.has_room(members, node, bytes)
+        };
         let Some(groups) = group(state, &policy, &cuts, staging, is_suspect) else {
             return Ok(Route { finer, orders: None });
         };
         let is_scattered = groups.len() > members.iter().len()
             && visit.fingerprint.rows < LEAST_ROWS_PER_ORDER * groups.len() as u64;
-        if is_scattered
-            || catalog.batch(&visit.key)?.is_some()
-            || !groups.keys().all(|(_, nodes)| members.is_safe(nodes))
-        {
+        if is_scattered || !groups.keys().all(|(_, nodes)| members.is_safe(nodes)) {
             return Ok(Route::default());
         }
+        self.check_room(members, &groups, bytes)?;
 
         let rights = matched_on_nodes(state, catalog, &visit, &tasks, &cuts)?;
         let headings = rights.iter().flatten().map(|right| heading_bytes(&right.layout.schema));
@@ -153,6 +160,27 @@ impl Writer {
         let orders = orders(&brief, groups, (tasks, rights), &tiling, members, is_suspect)?;
         let orders = orders.map(|order| seal.close(&order)).collect::<Result<_>>()?;
         Ok(Route { finer, orders: Some((seal.close(&brief)?, orders)) })
+    }
+
+    /// Refuses a visit of so many `bytes` if a node has no room for its part. Such a node is in an
+    /// order only if no other would do.
+    fn check_room(&self, members: &Members, groups: &Groups<'_>, bytes: u64) -> Result<()> {
+        let rows_of = |of: &Segment| u64::from(of.home_rows) + u64::from(of.margin_rows);
+        let (mut by_node, mut all_rows) = (BTreeMap::<NodeId, u64>::new(), 0);
+        for ((_, stops), segments) in groups {
+            let rows: u64 = segments.iter().map(rows_of).sum();
+            stops.iter().for_each(|&node| *by_node.entry(node).or_default() += rows);
+            all_rows += rows;
+        }
+        for (node, rows) in by_node {
+            if !self.view.roster.has_room(members, node, bytes / all_rows * rows) {
+                let name = &members.get(node).name;
+                return Err(Error::full(format!(
+                    "nothing was applied, for the disk is full on node {name}, and no other node can stand in; free some space or add nodes, and try again"
+                )));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -288,7 +316,7 @@ fn is_too_fine(state: &State, policy: &TilingPolicy, cuts: &[(Cell, u32, u32)]) 
     !new_rows.into_iter().all(may_split)
 }
 
-fn check(Outline { visit, cuts }: &Outline) -> Result<()> {
+fn check(Outline { visit, cuts, .. }: &Outline) -> Result<()> {
     check_batch(&visit.catalog, &visit.key, &visit.matches)?;
     let home_rows: u64 = cuts.iter().map(|&(_, rows, _)| u64::from(rows)).sum();
     let are_apart = cuts.windows(2).all(|pair| pair[0].0.keys().end <= pair[1].0.keys().start);

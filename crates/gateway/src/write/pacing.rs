@@ -122,10 +122,15 @@ impl Writer {
         self.check_debt(ingest, standing, added).await.map(|()| credit)
     }
 
-    /// Whether a visit would be taken as things stand, if it `added` so much.
-    pub(super) fn has_credit(&self, state: &State, name: &str, added: Addition) -> bool {
+    /// Why a visit would be refused as things stand, if it `added` so much.
+    pub(super) fn refusal_for_debt(
+        &self,
+        state: &State,
+        name: &str,
+        added: Addition,
+    ) -> Option<Error> {
         let (standing, _) = self.pacing.reserve(state, name, 0);
-        standing.is_none_or(|standing| refusal(standing, name, added).is_none())
+        refusal(standing?, name, added)
     }
 
     async fn check_debt(

@@ -32,7 +32,8 @@ async fn a_route_has_the_columns_of_the_chart_though_its_gateway_had_not_heard_o
         let (matches, fingerprint, may_evolve) = Default::default();
         let visit =
             Visit { catalog, created, charted, cluster, key, matches, fingerprint, may_evolve };
-        let route = behind.clone().route(Outline { visit, cuts: Vec::new() }).await.unwrap();
+        let route =
+            behind.clone().route(Outline { visit, cuts: Vec::new(), bytes: 0 }).await.unwrap();
         assert_eq!(route.orders.unwrap().0.read().unwrap().layout, layout);
     };
     tokio::select! {

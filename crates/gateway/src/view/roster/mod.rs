@@ -148,6 +148,14 @@ impl Roster {
         self.sightings.lock().clone()
     }
 
+    /// Whether `node` had room for so many `bytes` at its last greeting, or has not said.
+    pub(crate) fn has_room(&self, members: &Members, node: NodeId, bytes: u64) -> bool {
+        let sightings = self.sightings.lock();
+        let last = sightings.get(&members.get(node).address);
+        let greeting = last.and_then(|last| last.answer.as_ref().ok());
+        greeting.is_none_or(|greeting| greeting.usage.free_bytes >= bytes)
+    }
+
     /// A state that has everything acknowledged before now, unless the ledger has lost some of it.
     pub(crate) async fn latest(&self) -> Result<State> {
         if self.is_out_of_touch() {
