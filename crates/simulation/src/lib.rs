@@ -32,6 +32,7 @@ mod setup;
 mod stars;
 mod statements;
 mod story;
+mod strain;
 mod tally;
 mod trace;
 mod workload;
@@ -56,6 +57,7 @@ pub use crate::setup::{
     SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_SURVEYS, SEEDS_WITH_TURNS,
     SEEDS_WITH_WITHDRAWALS,
 };
+pub use crate::strain::{Strain, Toll};
 pub use crate::trace::Outcome;
 use crate::trace::Trace;
 
@@ -155,6 +157,13 @@ pub fn run_with_busy_gateways(seed: u64, visits: usize) -> (Outcome, Work) {
         work = backlog::play(&world::World::of_busy_gateways(seed, trace), visits, false);
     };
     (traced(seed, None, play), work)
+}
+
+/// Plays a night of whole visits under a `strain`, and says what they cost.
+pub fn run_strained(seed: u64, strain: Strain) -> (Outcome, Toll) {
+    let mut toll = Toll::default();
+    let play = |trace| toll = strain::play(&world::World::for_whole_visits(seed, trace), strain);
+    (traced(seed, None, play), toll)
 }
 
 fn traced(seed: u64, filter: Option<&str>, play: impl FnOnce(Arc<Trace>) + Send) -> Outcome {

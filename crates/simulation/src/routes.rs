@@ -20,6 +20,7 @@ pub(crate) fn on_route(world: &World, key: String, route: &Result<Route>) {
 }
 
 pub(crate) fn on_relay(world: &World, ingest: &Ingest) {
+    world.trace.count("batches relayed", 1);
     let was_routed = world.routed.lock().remove(&ingest.key);
     world.trace.count("visits relayed after a route", was_routed.into());
 }

@@ -138,7 +138,13 @@ impl World {
         Arc::new(Self { has_objects: true, busy_until_ms, ..plain })
     }
 
-    /// The same, with gateways that each take themselves for the busiest.
+    /// The same without objects, so that visits go straight to the nodes.
+    pub(crate) fn for_whole_visits(seed: u64, trace: Arc<Trace>) -> Arc<Self> {
+        let world = Arc::into_inner(Self::of_limited_capacity(seed, trace));
+        Arc::new(Self { has_objects: false, ..world.expect("it has only just been made") })
+    }
+
+    /// For a camera again, with gateways that each take themselves for the busiest.
     pub(crate) fn of_busy_gateways(seed: u64, trace: Arc<Trace>) -> Arc<Self> {
         let world = Arc::into_inner(Self::of_limited_capacity(seed, trace));
         Arc::new(Self { turns_patches_away: true, ..world.expect("it has only just been made") })

@@ -2,7 +2,7 @@
 
 #![cfg(test)]
 
-use skyweave_simulation::{run_backlog, run_with_busy_gateways};
+use skyweave_simulation::{Strain, run_backlog, run_strained, run_with_busy_gateways};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,4 +33,28 @@ fn a_patch_that_every_gateway_would_turn_away_is_stored_and_its_senders_remember
     // Each of 48 detectors comes to each of 8 fields four times, and is refused twice at its first visit.
     let refusals = outcome.counts["batches turned away"];
     assert!((48 * 8..48 * 8 * 3).contains(&refusals), "{refusals}");
+}
+
+#[test]
+fn no_visit_is_relayed_in_a_burst_or_beside_full_disks_or_restarting_gateways() {
+    let play = |seed, strain| {
+        let (outcome, toll) = run_strained(seed, strain);
+        assert_eq!(outcome.violation, None);
+        (strain, toll)
+    };
+    let strains = [Strain::None, Strain::Burst, Strain::FullDisks, Strain::GatewaysRestart];
+    for seed in 0..3 {
+        let all @ [(_, calm), ..] = std::thread::scope(|scope| {
+            strains
+                .map(|strain| scope.spawn(move || play(seed, strain)))
+                .map(|of| of.join().unwrap())
+        });
+        println!("{all:?}");
+        for (strain, toll) in all {
+            assert_eq!((toll.visits, toll.relays), (192, 0), "seed {seed}: {all:#?}");
+            // In a burst, every sender and node also spends its credit for hedges. That is a known issue.
+            let most = if strain == Strain::Burst { 1.3 } else { 1.1 } * calm.rows_sent as f64;
+            assert!(toll.rows_sent as f64 <= most, "seed {seed}: {all:#?}");
+        }
+    }
 }

@@ -142,6 +142,7 @@ impl Node for Link {
     async fn deliver(&self, delivery: Delivery) -> Result<Delivered> {
         let name = if delivery.is_first { "deliver" } else { "pass on" };
         let (Self { world, from, number }, link, sent) = (self, self.clone(), delivery.clone());
+        world.trace.count("rows sent to nodes", sent.rows.iter().map(|of| of.num_rows()).sum());
         let call = async move {
             link.call(name, sent, |node, of| async move { node.deliver(of).await }).await
         };
@@ -158,6 +159,8 @@ impl Node for Link {
     }
 
     async fn stage(&self, stage: Stage) -> Result<Option<Holders>> {
+        let rows = stage.segments.iter().map(|(_, rows)| rows.num_rows()).sum();
+        self.world.trace.count("rows sent to nodes", rows);
         self.call("stage", stage, |node, stage| async move { node.stage(stage).await }).await
     }
 
