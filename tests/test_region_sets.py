@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from astropy import units as u
+from astropy.io import fits
 
 import skyweave
 from skyweave import MOC, Box, Cone, Conflict, InvalidInput, Match, NotFound, Polygon, Within
@@ -260,6 +261,19 @@ def test_a_bad_map_stores_nothing(sky, name, tmp_path, columns, cards, why):
     with pytest.raises(InvalidInput, match=f"the region 'bad'.*bad.fits.*{why}"):
         sky.put_regions(name, as_regions(CONES) | {"bad": path})
     assert not exists(sky, name)
+
+
+@pytest.mark.parametrize(
+    ("hdu", "key", "text"),
+    [(0, "COORDSYS", "G"), (1, "COMMENT", "in galactic coordinates"), (0, "RADESYS", "FK4")],
+)
+def test_a_map_is_refused_wherever_it_gives_another_frame(sky, name, tmp_path, hdu, key, text):
+    path = sky_maps.write(tmp_path / "map.fits", [("PROB", "D", EVEN)], **NESTED)
+    fits.setval(path, key, value=text, ext=hdu)
+    sky.put_regions(name, {"settled": path})
+    fits.delval(path, "COORDSYS", ext=1)
+    with pytest.raises(InvalidInput, match="rotate it to equatorial"):
+        sky.put_regions(name, {"doubted": path})
 
 
 def test_other_bad_regions_store_nothing(sky, name, maps, tmp_path):

@@ -253,7 +253,8 @@ SOUND = """g - r > 0.5; g - k > 2 * (r - k) + 0.1; mu - g < 1; jy / peak > 0.8; 
     log10(a) - 5.3144 > log10(d); a * a > power(206265 * d, 2); drift * 0.978 > v; scaled > 5
     1 * foo > bar; foo * 440 > bar; foo > 3 * foo; 1 * foo / bar > 5; lum > 1.2e38 * fx * d * d
     log10(lum) > 1.5 * log10(ms) + 30; 9.3 * rs / d > 1; power(10, -0.4 * (g - 8.9)) > jy
-    1.0857 * e_err / e < g; sin(radians(ra)) > cos(radians(size / 3600)); nmgy * 3.631 > ujy"""
+    1.0857 * e_err / e < g; sin(radians(ra)) > cos(radians(size / 3600)); nmgy * 3.631 > ujy
+    lum > power(ms, 3.5); 1 / size < d"""
 
 
 def test_no_operation_and_no_spelling_lets_two_units_meet(among_many):

@@ -36,7 +36,7 @@ def _as_match(name: str, given: object) -> Match | Within:
 
 def _radius(name: str, given: object) -> float | str:
     """Arcseconds, or the name of a column. A text such as "1" is a mistake for the first."""
-    is_column = isinstance(given, str) and given.isidentifier()
+    is_column = isinstance(given, str) and given.partition(":")[0].isidentifier()
     return str(given) if is_column else radius_arcsec(name, given)
 
 

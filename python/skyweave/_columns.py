@@ -46,7 +46,11 @@ def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names])
     keywords = {key: v for key, v in keywords.items() if v}
     marks = _native.frame_marks(table.colnames, keywords, "\n".join(_remarks_in("", table.meta)))
     for (name, column), mark in zip(table.columns.items(), marks, strict=True):
-        if (meta := _free_meta(column)) and (own := "\n".join(_remarks_in("", meta))):
+        meta = _free_meta(column)
+        # This is a mark that `to_astropy` has kept, and no free text.
+        if isinstance(kept := meta.pop("may_be_in", None), str):
+            mark["may_be_in"] = ", ".join(filter(None, [mark.get("may_be_in"), kept]))
+        if own := "\n".join(_remarks_in("", meta)):
             for key, topics in _native.frame_marks([name], {}, own)[0].items():
                 mark[key] = ", ".join(filter(None, [mark.get(key), topics]))
     plain = [not _arguments.is_coordinate(column) for column in table.itercols()]

@@ -446,7 +446,8 @@ class Sky:
             radius: Arcseconds, or an astropy angle. With `find="nearest"` it may be left out, to
                 find the nearest at any distance. The right side may then have 50 million rows.
                 A string names a right column that gives each row a radius of its own, of up to
-                10 degrees, in its declared unit or else in arcseconds. A row whose radius is
+                10 degrees. It is in arcseconds, unless it declares another unit or is named with
+                one, as `"radius_arcmin"` and `"size:arcmin"` are. A row whose radius is
                 null, NaN or negative matches nothing. If the right side is a set of regions, give
                 a `Within` instead. Then only the left rows can be filtered, or give columns.
             by: With such a column, `"scaled"` ranks the nearest by separation over radius.

@@ -39,18 +39,23 @@ def test_a_later_batch_may_respell_a_unit_but_not_change_it(sky, name, tmp_path)
         sky.ingest(name, stars)
 
 
-def test_a_union_of_two_units_is_labelled_with_neither(sky, name):
+def test_a_union_has_a_unit_only_if_all_its_values_do(sky, name):
     for unit in ["Jy", "mJy"]:
         columns = {"id": [1], "ra": [1.0], "dec": [1.0], "flux": [1.0]}
         sky.ingest(f"{name}_{unit.lower()}", Table(columns, units={"ra": "deg", "flux": unit}))
     both = f"SELECT ra, flux FROM {name}_jy UNION ALL SELECT ra, flux FROM {name}_mjy"
     first = f"SELECT ra, flux FROM {name}_jy UNION ALL"
+    for statement in [
+        both,
+        f"SELECT ra, -flux AS flux FROM ({both}) ORDER BY 1",
+        f"{first} BY NAME SELECT flux, ra FROM {name}_mjy",
+        f"{first} SELECT ra, dec FROM {name}_jy UNION SELECT ra, flux FROM {name}_jy",
+    ]:
+        with pytest.raises(skyweave.InvalidInput, match="convert it"):
+            sky.sql(statement)
     for statement, unit in {
-        both: None,
-        f"SELECT ra, -flux AS flux FROM ({both}) ORDER BY 1": None,
-        f"{first} BY NAME SELECT flux, ra FROM {name}_mjy": None,
         f"{first} SELECT ra, flux * 1000 FROM {name}_jy": None,
-        f"{first} SELECT ra, dec FROM {name}_jy UNION SELECT ra, flux FROM {name}_jy": None,
+        f"{first} SELECT ra, 1 * dec FROM {name}_jy UNION SELECT ra, flux FROM {name}_jy": None,
         f"{first} SELECT ra, NULL FROM {name}_mjy": u.Jy,
         f"{first} BY NAME SELECT ra FROM {name}_mjy": u.Jy,
     }.items():

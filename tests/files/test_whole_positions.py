@@ -36,7 +36,7 @@ def test_an_empty_column_after_whole_degrees_is_no_part(tmp_path):
     assert count(tmp_path, "ra,dec,\n10,20,\n") == 0
 
 
-@pytest.mark.parametrize("last", ["S", "", "col8", "Dec3"])
+@pytest.mark.parametrize("last", ["S", "", "col8", "Dec3", "SS", "Dsec", "DEs2000", "x"])
 def test_a_last_column_that_may_be_seconds_is_not_left_out(tmp_path, last):
     with pytest.raises(skyweave.InvalidInput, match="may hold the seconds"):
         count(tmp_path, f"id,RAh,RAm,RAs,DE-,DEd,DEm,{last},V\n1,12,30,48.0,-,10,30,36,9.5\n")
@@ -74,3 +74,11 @@ def test_a_comment_may_name_a_position_twice_or_above_letters(tmp_path):
 def test_a_position_for_another_year_is_no_part_of_this_one():
     star = {"ra": [187.5], "ra1950": [186.9], "mag": [9.5], "dec": [0.5], "dec1950": [0.8]}
     assert skyweave.match(star, {"ra": [187.5], "dec": [0.5]}, 1).count() == 1
+
+
+@pytest.mark.parametrize(
+    "comment", ["RA (deg) Dec (deg)", "Columns: ra dec mag", "RA deg Dec deg", "RA J2000 Dec mag"]
+)
+def test_a_label_or_a_unit_in_a_comment_is_not_taken_for_a_name(tmp_path, comment):
+    with pytest.raises(skyweave.InvalidInput, match="may be a row"):
+        count(tmp_path, f"# {comment}\n83.6 22.0 12.5 0.1\n")

@@ -48,3 +48,21 @@ def test_a_late_remark_is_heard_and_values_may_rule_it_out(anonymous, tmp_path, 
         assert reply.status_code == 400 and "speaks of hours" in reply.text
     for reply in both(anonymous, saved_with_late("in hours", form, tmp_path, 187.5).read_bytes()):
         assert reply.status_code == 200, reply.text
+
+
+@pytest.mark.parametrize(
+    ("text", "doubt"),
+    [
+        ("# RA in hours\nra,dec\n12.5,0.5\n", "hours"),
+        ("# in arcsec/yr\nra,dec,pmra,pmdec\n187.5,0.5,1.5,1.5\n", "arcsec/yr"),
+    ],
+)
+def test_an_answer_keeps_a_doubt_or_is_refused_in_a_format_that_cannot(anonymous, text, doubt):
+    def download(form):
+        options = {"LANG": "ADQL", "QUERY": "SELECT * FROM TAP_UPLOAD.t", "UPLOAD": "t,param:t"}
+        options["RESPONSEFORMAT"] = form
+        return anonymous.session().post(f"{anonymous.http}/tap/sync", options, files={"t": text})
+
+    assert (reply := download("csv")).status_code == 400 and doubt in reply.text
+    for form in "votable", "fits":
+        assert (reply := download(form)).status_code == 200 and doubt in reply.text

@@ -17,6 +17,9 @@ use crate::roles::{MARKED_QUANTITIES, marked_role};
 /// A reader puts under this key of a column's metadata the Julian year that its file declares for it.
 pub const EPOCH_OF_FILE: &str = "epoch_of_file";
 
+/// The same is stored under this key for a second position, whose epoch is not that of the catalog's own.
+pub const OTHER_EPOCH: &str = "other_epoch";
+
 /// Where a value of each row comes from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Declared {
@@ -60,7 +63,7 @@ const USUAL_NAMES: [(Quantity, &[&str]); 3] = [
 ];
 
 /// The quantity that a column of this `name` holds, unless another is declared.
-fn usual_quantity(name: &str) -> Option<Quantity> {
+pub fn usual_quantity(name: &str) -> Option<Quantity> {
     let is_among = |usual: &[&str]| usual.iter().any(|usual| usual.eq_ignore_ascii_case(name));
     USUAL_NAMES.into_iter().find(|(_, usual)| is_among(usual)).map(|(quantity, _)| quantity)
 }
@@ -68,6 +71,11 @@ fn usual_quantity(name: &str) -> Option<Quantity> {
 /// Whether a column of this `name` is taken for an epoch or a proper motion.
 pub fn is_named_as_motion(name: &str) -> bool {
     usual_quantity(name).is_some()
+}
+
+/// Whether a column of this `name` could well hold a proper motion.
+pub fn may_name_a_motion(name: &str) -> bool {
+    ["pm", "mu", "motion"].iter().any(|part| name.to_lowercase().contains(part))
 }
 
 /// The Julian year that its file declares for a column.

@@ -17,6 +17,9 @@ pub const SECOND: &str = "s";
 /// An hour, in that base.
 pub const HOUR_SECONDS: f64 = 3600.0;
 
+/// A Julian year, in that base.
+pub const YEAR_SECONDS: f64 = 365.25 * 24.0 * HOUR_SECONDS;
+
 /// The base in which lengths are counted.
 pub const METRE: &str = "m";
 

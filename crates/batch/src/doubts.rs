@@ -15,11 +15,11 @@ use skyweave_ledger::Layout;
 use crate::frames::{STATED_FRAME, check_frame, check_implied_frame, implied_frame};
 use crate::ids::{IdSurvey, may_name_a_group};
 use crate::labels::{minutes_after, minutes_beside, minutes_between, unit_in_name};
-use crate::motion_units::{check_errors_are_not_gaias, unsure_columns};
+use crate::motion_units::{Unsure, unsure_columns};
 use crate::remarks::{RemarkedUnits, check_noted_unit, check_remarked_frame};
 use crate::stated::{CONVERTED_FROM, PositionUnit, SEXAGESIMAL_IN};
 use crate::units::{degrees_per_unit, unit_of};
-use crate::{ColumnNames, EPOCH_OF_FILE, Purpose, column_of_epochs};
+use crate::{ColumnNames, EPOCH_OF_FILE, Purpose, column_of_epochs, scaled_numbers};
 
 /// Fewer rows than this can fill any range by chance.
 const LEAST_ROWS_TO_JUDGE: u64 = 100;
@@ -121,8 +121,8 @@ fn check_is_whole(schema: &Schema, position: [&Field; 2]) -> Result<()> {
 pub(crate) struct Doubts {
     /// Why these rows may not be added to their catalog.
     refusal: Option<Error>,
-    /// The columns in which they may have only nulls, each with why.
-    unsure: Vec<(usize, Error)>,
+    /// The columns whose unit is in doubt.
+    unsure: Vec<Unsure>,
     /// Whether the ids were guessed by a name that may as well be that of a group of rows.
     has_weak_id: bool,
     /// How far the rows reach so far, if nothing else says what unit they are in.
@@ -161,8 +161,9 @@ impl Doubts {
         let position = [ra.map_err(Error::internal)?, dec.map_err(Error::internal)?];
         let extent = unit_of(position[0]).is_none().then(Mutex::default);
         let (remarked_of_heading, remarked) = (RemarkedUnits::of(position), Mutex::default());
-        let unsure = unsure_columns(given, layout);
-        if !matches!(purpose, Purpose::Create(_) | Purpose::Upload(_)) {
+        let is_new = matches!(purpose, Purpose::Create(_) | Purpose::Upload(_));
+        let unsure = unsure_columns(given, layout, is_new);
+        if !is_new {
             let refusal = check_later_position(position, stored)
                 .and_then(|()| check_epochs_are_kept(given, position[0], layout))
                 .err();
@@ -176,7 +177,6 @@ impl Doubts {
             });
         }
         check_position(given, position)?;
-        check_errors_are_not_gaias(layout)?;
         let has_weak_id = matches!(purpose, Purpose::Create(_))
             && names.id.is_none()
             && may_name_a_group(layout.schema.field(layout.id).name());
@@ -213,9 +213,12 @@ impl Doubts {
         columns: &[ArrayRef],
         (table, first_row): (usize, u64),
     ) -> Result<()> {
-        let has_values = |values: &ArrayRef| values.logical_null_count() < values.len();
-        if let Some((_, refusal)) = self.unsure.iter().find(|(at, _)| has_values(&columns[*at])) {
-            return Err(refusal.clone());
+        for Unsure { column, below, refusal } in &self.unsure {
+            let values = &columns[*column];
+            let is_any_below = |limit| scaled_numbers(values, 1.0).iter().any(|it| *it < limit);
+            if values.logical_null_count() < values.len() && below.is_none_or(is_any_below) {
+                return Err(refusal.clone());
+            }
         }
         if let Some(extent) = &self.extent {
             let [ra, dec] = [layout.ra, layout.dec]

@@ -14,14 +14,15 @@ use skyweave_ledger::{Amendment, Catalogs, Commit, Fit, Layout, Owner, Seen, Tar
 use crate::Noted;
 use crate::intake::MOST_COLUMNS;
 use crate::mixtures::{becomes_uneven, new_mixture, newly_uneven, unmarked};
+use crate::remarks::{add_marks, lasting_marks};
 use crate::units::{
     clashing_units, inner_measures_of, joined_position, measure_of, stored_metadata, unit_of,
     unrecorded_unit,
 };
 use crate::widen::{Leeway, has_large_integer, widens_floats, wider};
 use crate::{
-    LOST_ZEROS, NARROW_FLOATS, NUMBERS_AND_WORDS, PADDED_TO, columns_by_name, fixed_bytes,
-    is_numeric_text, is_placeholder,
+    LOST_ZEROS, MAY_BE_IN, NARROW_FLOATS, NUMBERS_AND_WORDS, PADDED_TO, Remarks, Topic,
+    columns_by_name, fixed_bytes, is_numeric_text, is_placeholder,
 };
 
 /// A query gives each older row a null in a new column, and a null of a fixed size takes all of it.
@@ -172,7 +173,7 @@ pub(crate) fn other_type(ours: Column<'_>, theirs: Column<'_>, is_asked: bool) -
     invalid!("column '{name}' is {given}, but the catalog's is {known}; {remedy}")
 }
 
-/// Our column in the type `kind`, with the unit of `theirs` if it had none.
+/// Our column in the type `kind`, with the unit of `theirs` or the doubts about that, if it had none.
 pub(crate) fn joined_field(
     ours: Column<'_>,
     theirs: &Field,
@@ -202,7 +203,14 @@ pub(crate) fn joined_field(
     let is_new =
         |(key, is_due): &(&str, bool)| *is_due && !ours.field.metadata().contains_key(*key);
     let new_marks = Vec::from_iter(marks.into_iter().filter(is_new));
+    let is_unheard = |topic: &Topic| !Remarks::marked_on(ours.field).has(*topic);
+    let is_open = unit_of(ours.field).is_none()
+        && theirs.metadata().get(MAY_BE_IN) != ours.field.metadata().get(MAY_BE_IN);
+    let doubts = Vec::from_iter(
+        is_open.then(|| lasting_marks(theirs)).into_iter().flatten().filter(is_unheard),
+    );
     if unrecorded_unit(theirs, ours.field).or(mixture).is_none()
+        && doubts.is_empty()
         && padding.is_none()
         && new_marks.is_empty()
         && kind == *ours.field.data_type()
@@ -228,7 +236,9 @@ pub(crate) fn joined_field(
     for (key, unit) in inner_measures_of(theirs) {
         metadata.entry(key).or_insert_with(|| unit.into());
     }
-    Ok(Arc::new(Field::new(name, kind, true).with_metadata(metadata)))
+    let mut joined = Field::new(name, kind, true).with_metadata(metadata);
+    add_marks(doubts, &mut joined);
+    Ok(Arc::new(joined))
 }
 
 /// Refuses a table that has other columns than `layout`, unless it `may_differ` and has the roles.

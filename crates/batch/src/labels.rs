@@ -4,6 +4,7 @@ use arrow::datatypes::{Field, Schema};
 
 use crate::names::Role;
 use crate::stated::PositionUnit;
+use crate::topics::is_in;
 use crate::units::unit_of;
 
 const MINUTES: [&str; 5] = ["m", "mm", "min", "arcmin", "minutes"];
@@ -43,6 +44,18 @@ pub(crate) fn declared_axis(field: &Field) -> Option<(Role, Standing)> {
         role,
         if words.iter().any(is_incidental) { Standing::Incidental } else { Standing::Plain },
     ))
+}
+
+/// The prefix that a match gives to the columns of one side, if a name has one, and the rest of it.
+pub fn without_side(name: &str) -> (&str, &str) {
+    name.split_at(
+        ["left_", "right_"].iter().find(|it| name.starts_with(**it)).map_or(0, |it| it.len()),
+    )
+}
+
+/// Whether a word of this name is that of RA or declination.
+pub(crate) fn names_an_axis(name: &str) -> bool {
+    words_in(name).iter().any(|word| is_in("ra alpha ascension dec de decl declination", word))
 }
 
 /// The runs of letters and digits in a name, in lower case.

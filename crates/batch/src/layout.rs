@@ -16,7 +16,10 @@ use crate::names::Role;
 use crate::stated::SEXAGESIMAL_IN;
 use crate::types::{id_type, stored_type};
 use crate::units::{is_degrees, joined_position, stored_metadata, unit_of};
-use crate::{ColumnNames, check_heading, columns_by_name};
+use crate::{
+    ColumnNames, MAY_BE_IN, OTHER_EPOCH, check_heading, columns_by_name, epoch_of_file,
+    with_doubt_of_survey,
+};
 
 /// The remedy for positions that are text.
 pub(crate) const FROM_SEXAGESIMAL: &str =
@@ -52,7 +55,15 @@ pub(crate) fn new_layout(
     }
     for (column, field) in fields.iter_mut().enumerate() {
         let stored = column_type(field, column == id, column == ra || column == dec)?;
-        *field = Field::new(field.name(), stored, true).with_metadata(stored_metadata(field));
+        let mut metadata = stored_metadata(&with_doubt_of_survey(field, given));
+        if [id, ra, dec].contains(&column) {
+            metadata.remove(MAY_BE_IN);
+        } else if let Some(year) =
+            epoch_of_file(field).filter(|it| Some(*it) != epoch_of_file(given.field(ra)))
+        {
+            metadata.insert(OTHER_EPOCH.into(), year.to_string());
+        }
+        *field = Field::new(field.name(), stored, true).with_metadata(metadata);
     }
     // The rows are taken only if they rule out the unit that a description speaks of. A slice of them
     // might not, so that verdict is kept.

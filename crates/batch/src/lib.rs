@@ -55,10 +55,12 @@ pub use beneath::convertible;
 pub use circles::Circles;
 pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use declared::{
-    Declared, DeclaredMotion, EPOCH_OF_FILE, column_of_epochs, epoch_of_file, is_named_as_motion,
+    Declared, DeclaredMotion, EPOCH_OF_FILE, OTHER_EPOCH, column_of_epochs, epoch_of_file,
+    is_named_as_motion, may_name_a_motion, usual_quantity,
 };
 pub use dimensions::{
-    DEGREE, Dimension, HOUR_SECONDS, MAGNITUDE, METRE, SECOND, dimension_of, is_known_base,
+    DEGREE, Dimension, HOUR_SECONDS, MAGNITUDE, METRE, SECOND, YEAR_SECONDS, dimension_of,
+    is_known_base,
 };
 pub use doubts::{
     FILLS_SKY_IN, OTHER_HALF_IN, check_degrees, check_position, check_range_is_not_in_doubt,
@@ -73,13 +75,15 @@ pub use heading::{check_heading, columns_by_name, heading_bytes, without_nul};
 pub use ids::{IdSurvey, row_number_name};
 pub use intake::{Chunk, Intake, Purpose};
 pub use keyless::{with_keys, without_keys};
+pub use labels::without_side;
 pub use layout::Joining;
 pub use log::{committed_rows, log_of};
-pub use marks::Marks;
+pub use marks::{Marks, NO_ANGLE};
 pub use measures::{Measures, scale_of, scaled_numbers};
 pub use mixtures::{
     LOST_ZEROS, NUMBERS_AND_WORDS, PADDED_TO, SETTLED_TYPE, UNEVEN_NUMBERS, is_numeric_text,
 };
+pub use motion_units::{in_unit, named_unit, other_units, unit_for, with_doubt_of_survey};
 pub use names::{ColumnNames, has_twin_names};
 pub use noted::Noted;
 pub use object_seeds::{Replaced, Seeding};
@@ -91,8 +95,8 @@ pub use parts::{check_rows, for_sending, small_parts};
 pub use placeholders::{is_label, is_placeholder, is_sure_placeholder, names_an_id};
 pub use recut::{OldSegments, Recipe, Recut};
 pub use remarks::{
-    MAY_BE_IN, RemarkedUnits, Remarks, VALUES_ALLOW, bare_doubts, check_remarked_frame,
-    describe_doubts,
+    MAY_BE_IN, RemarkedUnits, Remarks, VALUES_ALLOW, add_marks, bare_doubts, check_remarked_frame,
+    describe_doubts, may_be_a_measure,
 };
 pub use roles::{marked_role, metadata_without_role, with_roles_marked};
 pub use run::Run;

@@ -9,21 +9,32 @@ use std::f64::consts::PI;
 
 use arrow::datatypes::{DataType, Field};
 use skyweave_error::Result;
+use skyweave_sky::Quantity;
 
 use crate::frames::{OTHER_FRAME, check_frame, implied_frame};
-use crate::labels::{unit_in_name, words_in};
-use crate::remarks::remarked_frame;
+use crate::labels::{names_an_axis, unit_in_name};
+use crate::remarks::{add_marks, remarked_frame};
 use crate::stated::PositionUnit;
-use crate::topics::{is_in, topics_in};
+use crate::topics::topics_in;
 use crate::{
-    FILLS_SKY_IN, MAY_BE_IN, RemarkedUnits, Remarks, Topic, VALUES_ALLOW, degrees_per_unit,
-    is_degrees, unit_of,
+    FILLS_SKY_IN, RemarkedUnits, Remarks, Topic, VALUES_ALLOW, degrees_per_unit, is_degrees,
+    may_name_a_motion, other_units, unit_of,
 };
 
 /// The other units that a position may be in, with their sizes in degrees.
 const SIZES: [(Topic, PositionUnit, f64); 2] = [
     (Topic::Hours, PositionUnit::Hours, 15.0),
     (Topic::Radians, PositionUnit::Radians, 180.0 / PI),
+];
+
+/// The key of a field's metadata that marks a value which was computed from angles, and is none itself.
+pub const NO_ANGLE: &str = "no_angle";
+
+/// The factors by which an author ends each doubt about an error, a radius or a motion.
+const CONVERSIONS: [(Topic, &[f64]); 3] = [
+    (Topic::SmallAngles, &[1e-3, 1e-6, 60.0]),
+    (Topic::ErrorsInDegrees, &[3600.0, 206_265.0]),
+    (Topic::Rates, &[1e3, 1e-3, 3.6e6]),
 ];
 
 /// The marks of one value.
@@ -47,6 +58,8 @@ pub struct Marks {
     is_mixed: bool,
     /// Whether it is known to be in degrees, before its `scale`.
     is_in_degrees: bool,
+    /// Whether it is a sine or the like, or a multiple of one, as a star's X, Y and Z are.
+    is_no_angle: bool,
     /// The product of the constants that it has been multiplied by, if there are any.
     scale: Option<f64>,
 }
@@ -74,14 +87,13 @@ impl Marks {
             );
         }
         if unit.is_none() {
-            let remarks = Remarks::of_column(field);
-            let of_errors = [Topic::SmallAngles, Topic::ErrorsInDegrees, Topic::Rates];
-            let in_name = topics_in(field.name());
-            doubts.extend(
-                of_errors.into_iter().filter(|it| remarks.has(*it) || in_name.contains(it)),
-            );
+            doubts.extend(other_units(Quantity::Error, field));
+            // Any angle in the name of a motion casts a doubt, and most such names are not of motions.
+            let is_rate =
+                Remarks::of_column(field).has(Topic::Rates) || may_name_a_motion(field.name());
+            doubts.extend(other_units(Quantity::PmEast, field).into_iter().filter(|_| is_rate));
         }
-        let is_axis = |word: &String| is_in("ra alpha ascension dec de decl declination", word);
+        doubts.extend(Remarks::marked_on(field).has(Topic::Motions).then_some(Topic::Motions));
         let allowed = labels.get(VALUES_ALLOW).filter(|_| unit.is_none());
         Self {
             column: field.name().clone(),
@@ -90,7 +102,8 @@ impl Marks {
             implied_frame: implied_frame(field),
             doubts,
             are_pointed: (own.is_some() || degrees_per_unit(field).is_some())
-                && words_in(field.name()).iter().any(is_axis),
+                && names_an_axis(field.name()),
+            is_no_angle: labels.contains_key(NO_ANGLE),
             is_mixed: allowed.is_some_and(|unit| !unit.is_empty()),
             is_in_degrees: unit.is_some_and(is_degrees) || allowed.is_some_and(String::is_empty),
             ..Self::default()
@@ -135,19 +148,42 @@ impl Marks {
         Self { unit: None, ..Self::joined(operands, |later| later.are_pointed) }
     }
 
+    /// Those of a product or a quotient of these `operands`.
+    pub fn of_product(operands: &[&Self]) -> Self {
+        let is_no_angle = operands.iter().any(|it| it.is_no_angle);
+        Self { is_no_angle, ..Self::of_arithmetic(operands) }
+    }
+
+    /// Those of a function such as `atan2` of these `operands`, which gives an angle again.
+    pub fn of_inverse(operands: &[&Self]) -> Self {
+        Self { is_no_angle: false, ..Self::of_arithmetic(operands) }
+    }
+
+    /// The same with more `doubts`, which its answer's column will need to be told of.
+    #[must_use]
+    pub fn with(mut self, doubts: impl IntoIterator<Item = Topic>) -> Self {
+        self.doubts.extend(doubts);
+        self
+    }
+
     /// Those of a function such as `sin` of these `operands`, which has used up their unit.
     pub fn of_trigonometry(operands: &[&Self]) -> Self {
         let mut all = Self { is_in_degrees: false, scale: None, ..Self::of_arithmetic(operands) };
         all.doubts.retain(|topic| topic.is_frame());
-        all
+        Self { is_no_angle: true, ..all }
     }
 
     /// Those of the value times a constant `factor`.
     pub fn times(&self, factor: f64) -> Self {
-        let scale = Some(self.scale.unwrap_or(1.0) * factor.abs());
-        let mut scaled = Self { is_computed: true, unit: None, scale, ..self.clone() };
-        // Nothing says which unit an error that has been scaled was meant to be in.
-        scaled.doubts.retain(|it| it.is_frame() || SIZES.iter().any(|(topic, ..)| topic == it));
+        let scale = self.scale.unwrap_or(1.0) * factor.abs();
+        let mut scaled = Self { is_computed: true, unit: None, scale: Some(scale), ..self.clone() };
+        let doubted = CONVERSIONS.iter().filter(|(topic, _)| self.doubts.contains(topic));
+        if doubted
+            .flat_map(|(_, all)| *all)
+            .any(|&it| are_close(it, factor) || are_close(it, scale))
+        {
+            scaled.doubts.retain(|topic| !topic.is_of_measures());
+        }
         scaled
     }
 
@@ -172,7 +208,9 @@ impl Marks {
                 all.is_in_degrees = false;
             }
             all.is_mixed |= later.is_mixed;
-            all.doubts.extend(later.doubts.iter().filter(|it| it.is_frame() || counts(&later)));
+            all.is_no_angle &= later.is_no_angle;
+            let is_passed = |it: &&Topic| it.is_frame() || it.is_of_measures() || counts(&later);
+            all.doubts.extend(later.doubts.iter().filter(is_passed));
             all.declared_frame = all.declared_frame.or(later.declared_frame);
             all.implied_frame = all.implied_frame.or(later.implied_frame);
             all
@@ -182,13 +220,12 @@ impl Marks {
     /// The same, with what its `scale` has converted from or to.
     fn settled(&self) -> Self {
         let (mut settled, Some(scale)) = (self.clone(), self.scale) else { return self.clone() };
-        let are_close = |one: f64, other: f64| (one / other - 1.0).abs() < 1e-2;
         let doubted = SIZES.iter().filter(|(topic, ..)| self.doubts.contains(topic));
         let sizes = doubted.map(|(.., size)| *size).chain(self.is_in_degrees.then_some(1.0));
         for size in sizes.map(|size| size / scale) {
             let other = SIZES.into_iter().find(|(.., other)| are_close(size, *other));
             if other.is_some() && !are_close(scale, 1.0) || are_close(size, 1.0) {
-                settled.doubts.retain(|topic| topic.is_frame());
+                settled.doubts.retain(|topic| !SIZES.iter().any(|(of_size, ..)| of_size == topic));
                 settled.doubts.extend(other.map(|(topic, ..)| topic));
                 (settled.scale, settled.is_in_degrees) = (None, other.is_none());
                 settled.is_mixed = false;
@@ -225,7 +262,10 @@ impl Marks {
     pub fn label(&self, field: &mut Field) {
         let is_itself = !self.is_computed && *field.name() == self.column;
         if is_itself && !field.metadata().contains_key(FILLS_SKY_IN) {
-            return;
+            // Its table may have said more of it than its own labels do.
+            let own = Self::of(field).doubts;
+            let is_open = |topic: &&Topic| !topic.is_unit() || self.unit.is_none();
+            return add_marks(self.doubts.difference(&own).filter(is_open).copied(), field);
         }
         let Self { unit, mut declared_frame, implied_frame: implied, mut doubts, is_mixed, .. } =
             self.settled();
@@ -240,15 +280,17 @@ impl Marks {
         labels.extend(declared_frame.map(|frame| (OTHER_FRAME.into(), frame)));
         labels.extend(unit.filter(|_| is_number).map(|unit| ("unit".into(), unit)));
         if labels.contains_key("unit") {
-            doubts.retain(|topic| topic.is_frame());
+            doubts.retain(|topic| !topic.is_unit());
         } else if let Some(unit) = self.doubted_unit().filter(|_| is_mixed) {
             labels.insert(VALUES_ALLOW.into(), unit.option().into());
         }
-        let marked = labels.get(MAY_BE_IN).into_iter().flat_map(|all| all.split(", "));
-        doubts.extend(marked.filter_map(Topic::called));
-        if !doubts.is_empty() {
-            let listed = Vec::from_iter(doubts.into_iter().map(Topic::name)).join(", ");
-            labels.insert(MAY_BE_IN.into(), listed);
-        }
+        labels.extend(
+            (self.is_no_angle && self.cast_doubt()).then(|| (NO_ANGLE.into(), String::new())),
+        );
+        add_marks(doubts, field);
     }
+}
+
+fn are_close(one: f64, other: f64) -> bool {
+    (one / other - 1.0).abs() < 1e-2
 }

@@ -7,11 +7,11 @@ use arrow::buffer::ScalarBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::Layout;
+use skyweave_ledger::{GIVE_A_YEAR, Layout};
 use skyweave_sky::{Astrometry, Quantity, YEARS, are_all_within};
 
 use crate::units::is_degrees;
-use crate::{degrees_per_unit, mas_per_year, unit_of};
+use crate::{YEAR_SECONDS, degrees_per_unit, dimension_of, is_known_base, mas_per_year, unit_of};
 
 /// Columns in the units that [`Quantity`] gives, with NaN for each null.
 #[derive(Default)]
@@ -35,6 +35,11 @@ impl Measures {
     /// The same, as the geometry takes them.
     pub fn astrometry(&self) -> Astrometry<'_> {
         self.0.iter().map(|(quantity, values)| (*quantity, &values[..])).collect()
+    }
+
+    /// Whether a `row` has a value that may be refused.
+    pub fn may_refuse(&self, row: usize) -> bool {
+        self.0.iter().any(|(quantity, values)| !rule_of(*quantity).0.contains(&values[row]))
     }
 
     /// The first of the `selected` rows that has a bad value, and what is wrong with it. A row that
@@ -79,7 +84,7 @@ impl Measures {
 fn rule_of(quantity: Quantity) -> (RangeInclusive<f64>, &'static str, &'static str) {
     use Quantity::*;
     match quantity {
-        Epoch => (YEARS, "epoch", skyweave_ledger::GIVE_A_YEAR),
+        Epoch => (YEARS, "epoch", GIVE_A_YEAR),
         PmEast | PmNorth => {
             (-1e9..=1e9, "proper motion", "give at most 1e9 mas/yr, or a null if it is unknown")
         }
@@ -114,11 +119,13 @@ pub(crate) fn check_value(quantity: Quantity, value: f64) -> Result<()> {
     }
 }
 
-/// What the values of `field` are multiplied by to be in the unit of `quantity`.
+/// What the values of `field` are multiplied by to be in the unit of `quantity`. If it declares no unit,
+/// [`unit_for`](crate::unit_for) must have allowed it the usual one.
 pub fn scale_of(quantity: Quantity, field: &Field) -> Result<f64> {
     use Quantity::*;
     let (per_degree, usual) = match quantity {
-        Epoch | Correlation => return Ok(1.0),
+        Epoch => return check_is_in_years(field).map(|()| 1.0),
+        Correlation => return Ok(1.0),
         PmEast | PmNorth | PmErrorEast | PmErrorNorth => return mas_per_year(field),
         Error | ErrorEast | ErrorNorth | Major | Minor => (3600.0, "arcsec"),
         Direction => (1.0, "deg"),
@@ -129,6 +136,17 @@ pub fn scale_of(quantity: Quantity, field: &Field) -> Result<f64> {
     scale.filter(|scale| scale.is_normal() && *scale > 0.0).ok_or_else(|| {
         invalid!("column '{}' is in '{unit}', which is no angle; give it in {usual}", field.name())
     })
+}
+
+/// A count of days or seconds cannot be converted, for nothing says from when it counts.
+fn check_is_in_years(epochs: &Field) -> Result<()> {
+    let known = dimension_of(epochs).filter(|it| it.powers.keys().all(|base| is_known_base(base)));
+    let Some(unit) =
+        known.filter(|it| it.size != YEAR_SECONDS && !it.powers.is_empty()).and(unit_of(epochs))
+    else {
+        return Ok(());
+    };
+    Err(invalid!("column '{}' is in '{unit}', not in years; {GIVE_A_YEAR}", epochs.name()))
 }
 
 /// The values of a column times `scale`, with NaN for each that is null or no number.

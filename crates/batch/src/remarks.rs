@@ -13,11 +13,13 @@ use arrow::datatypes::Field;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::frames::{STATED_FRAME, check_frame, implied_frame, labelled_frame, says_icrs};
+use crate::labels::names_an_axis;
 use crate::stated::PositionUnit;
 use crate::topics::{Topic, names_beside_degrees, topics_in};
 use crate::units::{degrees_per_unit, is_degrees, unit_of};
+use crate::{is_label, marked_role};
 
-/// The key of a field's metadata that lists what its table's remarks speak of. It is not stored.
+/// The key of a field's metadata that lists what its table's remarks speak of.
 pub const MAY_BE_IN: &str = "may_be_in";
 
 /// The key of an RA's metadata under which a sender that has read the values gives the remarked unit
@@ -54,7 +56,8 @@ impl Remarks {
         remarks
     }
 
-    fn marked_on(field: &Field) -> Self {
+    /// What a column is marked with.
+    pub fn marked_on(field: &Field) -> Self {
         let listed = field.metadata().get(MAY_BE_IN).into_iter().flat_map(|all| all.split(", "));
         Self { topics: listed.filter_map(Topic::called).collect(), ..Self::default() }
     }
@@ -152,14 +155,9 @@ impl Remarks {
         let is_open = |topic: &Topic| match topic {
             _ if topic.is_frame() => !says_icrs(field.name()),
             Topic::RaInDegrees => !field.data_type().is_numeric(),
-            _ => unit_of(field).is_none(),
+            _ => !topic.is_unit() || unit_of(field).is_none(),
         };
-        let mut topics = Self::marked_on(field).topics;
-        topics.extend(self.topics_for(field).filter(is_open));
-        if !topics.is_empty() {
-            let listed = Vec::from_iter(topics.into_iter().map(Topic::name)).join(", ");
-            field.metadata_mut().insert(MAY_BE_IN.into(), listed);
-        }
+        add_marks(Vec::from_iter(self.topics_for(field).filter(is_open)), field);
     }
 
     /// The topics that may be meant for this column.
@@ -169,6 +167,31 @@ impl Remarks {
         let is_named = self.beside_degrees.contains(&name) && !["ra", "dec"].contains(&&*name);
         self.topics.iter().copied().chain(is_named.then_some(Topic::ErrorsInDegrees))
     }
+}
+
+/// Adds some `topics` to the mark of a column.
+pub fn add_marks(topics: impl IntoIterator<Item = Topic>, field: &mut Field) {
+    let mut all = Remarks::marked_on(field).topics;
+    all.extend(topics);
+    if !all.is_empty() {
+        let listed = Vec::from_iter(all.into_iter().map(Topic::name)).join(", ");
+        field.metadata_mut().insert(MAY_BE_IN.into(), listed);
+    }
+}
+
+/// Whether a column could be named as an error, a radius or a motion.
+pub fn may_be_a_measure(field: &Field) -> bool {
+    let kind = field.data_type();
+    kind.is_floating() || (kind.is_numeric() || kind.is_null()) && !is_label(field.name())
+}
+
+/// The marks of a `given` column that must be stored with it. Only a table's own position is judged as it arrives.
+pub(crate) fn lasting_marks(given: &Field) -> impl Iterator<Item = Topic> {
+    Remarks::marked_on(given).topics.into_iter().filter(|&topic| match topic {
+        _ if topic.is_unit() && unit_of(given).is_some() => false,
+        _ if topic.is_of_measures() || topic == Topic::Motions => may_be_a_measure(given),
+        _ => names_an_axis(given.name()),
+    })
 }
 
 /// The other frame that its table's remarks speak of, unless something settles that for this column.
@@ -199,9 +222,10 @@ pub fn describe_doubts(field: &mut Field, is_position: bool, may_be_other: bool)
         Equinox | Galactic | Ecliptic => {
             is_position && !field.metadata().contains_key(STATED_FRAME)
         }
+        Motions => may_be_other && may_be_a_measure(field) && marked_role(field).is_none(),
         _ if unit_of(field).is_some() => false,
         Hours | Radians | RaInDegrees => is_position,
-        SmallAngles | ErrorsInDegrees | Rates => may_be_other && field.data_type().is_floating(),
+        SmallAngles | ErrorsInDegrees | Rates => may_be_other && may_be_a_measure(field),
     };
     let open = Remarks::marked_on(field).topics.into_iter().filter(is_open);
     let open = Vec::from_iter(open.map(Topic::name)).join(", ");

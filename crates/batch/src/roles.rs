@@ -1,7 +1,8 @@
 //! The marks with which an exported file says which columns its catalog was declared with.
 //!
 //! A mark is a column's `utype`, which every format but CSV keeps. It is not stored, because a
-//! catalog's layout says the same, and it would be untrue of the columns of a match or a statement.
+//! catalog's layout says the same, and it would be untrue of the columns of a match or a statement. Those
+//! only keep the doubt [`Topic::Motions`], which stops their rows from being taken to stand still.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use skyweave_ledger::Layout;
 use skyweave_sky::Quantity;
 
 use crate::names::Role;
-use crate::{ColumnNames, DeclaredMotion};
+use crate::remarks::add_marks;
+use crate::{ColumnNames, DeclaredMotion, Topic};
 
 pub(crate) const MARK_KEY: &str = "utype";
 const MARK_START: &str = "skyweave:";
@@ -25,13 +27,14 @@ pub fn marked_role(field: &Field) -> Option<&str> {
     field.metadata().get(MARK_KEY)?.strip_prefix(MARK_START)
 }
 
-/// A column's metadata without any such mark.
+/// A column's metadata without any such mark, which for a proper motion leaves a doubt.
 pub fn metadata_without_role(field: &Field) -> HashMap<String, String> {
-    let mut metadata = field.metadata().clone();
-    if marked_role(field).is_some() {
-        metadata.remove(MARK_KEY);
+    let mut plain = field.clone();
+    if let Some(role) = marked_role(field) {
+        plain.metadata_mut().remove(MARK_KEY);
+        add_marks(role.starts_with("pm_").then_some(Topic::Motions), &mut plain);
     }
-    metadata
+    std::mem::take(plain.metadata_mut())
 }
 
 /// The `columns` of a catalog with this `layout`, with a mark on any that would not be found without.

@@ -1,5 +1,7 @@
 //! The words by which a line of free text speaks of a unit or a frame. See [`crate::remarks`] for the rule.
 
+use crate::says_icrs;
+
 /// Something that would change what a table's numbers mean, if it were said of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topic {
@@ -21,9 +23,11 @@ pub enum Topic {
     ErrorsInDegrees,
     /// A rate that a proper motion may be in, other than mas/yr.
     Rates,
+    /// Proper motions that will not be found by their names. Only Skyweave itself writes this remark.
+    Motions,
 }
 
-const NAMES: [(Topic, &str); 9] = [
+const NAMES: [(Topic, &str); 10] = [
     (Topic::Hours, "hours"),
     (Topic::Radians, "radians"),
     (Topic::RaInDegrees, "an RA in degrees"),
@@ -33,6 +37,7 @@ const NAMES: [(Topic, &str); 9] = [
     (Topic::SmallAngles, "mas or uas or arcmin"),
     (Topic::ErrorsInDegrees, "degrees or radians"),
     (Topic::Rates, "another rate such as arcsec/yr"),
+    (Topic::Motions, "proper motions that must be named"),
 ];
 
 impl Topic {
@@ -48,6 +53,16 @@ impl Topic {
     pub(crate) fn is_frame(self) -> bool {
         matches!(self, Self::Equinox | Self::Galactic | Self::Ecliptic)
     }
+
+    /// Whether it is a unit that an error, a radius or a motion may be in.
+    pub(crate) fn is_of_measures(self) -> bool {
+        matches!(self, Self::SmallAngles | Self::ErrorsInDegrees | Self::Rates)
+    }
+
+    /// Whether a column's declared unit settles it.
+    pub(crate) fn is_unit(self) -> bool {
+        !self.is_frame() && self != Self::Motions
+    }
 }
 
 const HOURS: &str = "h hr hrs hour hours hourangle hourangles 24h hh hhh hms hhmmss hmsdms";
@@ -56,9 +71,13 @@ const DEGREES: &str = "deg degs degree degrees dms dd ddd ddmmss dddmmss";
 const YEARS: &str = "yr year a annum";
 const OTHER_TIMES: &str = "cy cent cen century ha d day s sec";
 const RA: &str = "ra raj2000 ascension alpha position positions coordinate coordinates coords";
+const DEC: &str = "dec de declination";
 
 /// The equinoxes of older catalogs. Other years, such as 1991 or 2016, are epochs.
 pub(crate) const OLD_EQUINOXES: [&str; 5] = ["1855", "1875", "1900", "1950", "1975"];
+
+/// Any other number is no equinox.
+const YEARS_OF_EQUINOXES: std::ops::Range<u16> = 1500..2500;
 
 /// The words that show a line to be about a frame.
 const FRAMES: &str = "coordinate coordinates coord coords coordsys coosys frame system radesys";
@@ -116,9 +135,11 @@ pub(crate) fn spaced(line: &str) -> String {
 pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
     let respelt = [("\"/", " arcsec/"), ("''/", " arcsec/"), ("″/", " arcsec/"), ("R.A", "RA")];
     let line = respelt.into_iter().fold(line.to_owned(), |line, (old, new)| line.replace(old, new));
-    let text = ["milli", "micro", "arc"].into_iter().fold(spaced(&line), |text, start| {
-        text.replace(&format!(" {start} "), &format!(" {start}"))
-    });
+    let text = ["milli", "micro", "arc"]
+        .into_iter()
+        .fold(spaced(&with_plain_years(&line)), |text, start| {
+            text.replace(&format!(" {start} "), &format!(" {start}"))
+        });
     let words = Vec::from_iter(text.split_whitespace());
     let has = |list: &str| words.iter().any(|word| is_in(list, word));
     let (is_of_frames, is_of_ra) = (has(FRAMES), has(RA));
@@ -126,18 +147,22 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
         ["err", "sigma", "uncert", "accura", " e "].iter().any(|it| text.contains(it));
     let is_of_positions = is_of_frames
         || is_of_ra
-        || has("dec de declination eq equi precessed radeceq")
+        || has(DEC)
+        || has("eq equi precessed radeceq")
         || words.iter().any(|word| word.ends_with("epoch") || word.contains("equin"));
     let has_short_hours =
         ["h", "hr"].iter().any(|word| words.contains(word) && is_written_as_unit(&line, word));
+    let says_j2000 = says_icrs(&text) || has("fk5");
     let (mut topics, mut degrees) = (Vec::new(), 0);
     for (at, &word) in words.iter().enumerate() {
         let (last, rest) = (at.checked_sub(1).map_or("", |at| words[at]), &words[at + 1..]);
+        // It is one in "coordinates are galactic" and "galactic reference frame", but not in "Galactic novae".
         let is_a_frame = || {
-            is_of_frames
-                || rest
-                    .first()
-                    .is_none_or(|it| *it == "," || *it == "/" || is_in(AFTER_A_FRAME, it))
+            let is_stop = |it: &&str| *it == "," || *it == "/";
+            let earlier = Vec::from_iter(words[..at].iter().filter(|it| !is_stop(it)));
+            rest.first().is_none_or(|it| is_stop(it) || is_in(AFTER_A_FRAME, it))
+                || rest.iter().take(2).take_while(|it| !is_stop(it)).any(|it| is_in(FRAMES, it))
+                || matches!(earlier[..], [.., key, &("is" | "are")] | [key] if is_in(FRAMES, key))
         };
         let is_amount = last.starts_with(|first: char| first.is_ascii_digit()) && last != "2000";
         degrees += usize::from(is_in(DEGREES, word) && !is_amount);
@@ -149,8 +174,21 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
         let stands_out = !is_named
             && (rest.first().is_some_and(|it| is_in("0 00", it))
                 || (words.len() <= 4 && !is_date && rest.iter().all(|it| *it == ",")));
-        let is_an_equinox =
-            (is_of_positions && !is_date) || (is_in("1900 1950", word) && stands_out);
+        let is_cited = || {
+            let is_author = |it: &str| {
+                it.eq_ignore_ascii_case(before)
+                    && it.starts_with(char::is_uppercase)
+                    && it.ends_with(char::is_lowercase)
+            };
+            let is_ours = [RA, FRAMES, DEC, HOURS, DEGREES].iter().any(|list| is_in(list, before))
+                || before.ends_with("epoch");
+            is_named
+                && !is_ours
+                && !rest.starts_with(&["0"])
+                && (before == "al" || line.split(|it: char| !it.is_alphabetic()).any(is_author))
+        };
+        let is_an_equinox = is_in("1900 1950", word) && stands_out
+            || is_of_positions && !is_date && OLD_EQUINOXES.contains(&word) && !is_cited();
         topics.extend(match (angle_called(word), is_yearly(rest)) {
             (Some("mas"), Some(true)) => None,
             (Some(_), Some(_)) => Some(Topic::Rates),
@@ -158,7 +196,19 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
             (Some("mas" | "uas" | "arcmin"), None) => Some(Topic::SmallAngles),
             (Some("rad"), None) => Some(Topic::Radians),
             // In capitals, these are mostly the H band and the stars of the HR catalogue.
-            _ if is_in("h hr", word) && !has_short_hours => None,
+            _ if is_in("h hr", word)
+                && !has_short_hours
+                && (is_date || !is_in("ra raj2000", before)) =>
+            {
+                None
+            }
+            _ if word == "15"
+                && is_of_ra
+                && is_in("/ by", last)
+                && is_in(RA, words[at.saturating_sub(2)]) =>
+            {
+                Some(Topic::Hours)
+            }
             _ if is_in(HOURS, word) => Some(Topic::Hours),
             _ if is_in("galactic supergalactic gal", word)
                 && is_a_frame()
@@ -168,7 +218,7 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
             }
             _ if is_in("glon glat lii bii", word) => Some(Topic::Galactic),
             _ if word == "ecliptic" && is_a_frame() => Some(Topic::Ecliptic),
-            _ if is_other_equinox(word, rest, is_an_equinox) => Some(Topic::Equinox),
+            _ if is_other_equinox(word, rest, is_an_equinox, says_j2000) => Some(Topic::Equinox),
             _ => None,
         });
     }
@@ -178,6 +228,7 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
     if degrees > usize::from(!is_of_ra) && !topics.contains(&Topic::Hours) {
         topics.push(Topic::RaInDegrees);
     }
+    topics.extend(line.contains(Topic::Motions.name()).then_some(Topic::Motions));
     topics
 }
 
@@ -187,18 +238,37 @@ fn is_written_as_unit(line: &str, word: &str) -> bool {
         || ["(", "[", "IN ", "in "].iter().any(|start| line.contains(&format!("{start}{capitals}")))
 }
 
-/// A year `may_be_bare` only where its line shows that it is no date and no count.
-fn is_other_equinox(word: &str, rest: &[&str], may_be_bare: bool) -> bool {
+/// `line` with `1950` for `1.95E+03`, and without the names of sources such as `J1900-2455`, whose digits are an RA.
+fn with_plain_years(line: &str) -> String {
+    let plain = |piece: &str| {
+        let word = piece.trim_end_matches([' ', '=', ',', '/', '\'']);
+        let digits = word.trim_start_matches(['(', '"', '\'']).trim_start_matches(['J', 'B']);
+        let is_name = digits.len() < word.len()
+            && digits.split_once(['+', '-', '−']).is_some_and(|(ra, dec)| {
+                ra.parse::<f64>().is_ok() && dec.starts_with(|first: char| first.is_ascii_digit())
+            });
+        match word.contains('+').then(|| word.replace('D', "E").parse::<f64>().ok()).flatten() {
+            Some(year) if YEARS_OF_EQUINOXES.contains(&(year as u16)) => format!("{year:.1} "),
+            _ if is_name => "source ".into(),
+            _ => piece.into(),
+        }
+    };
+    line.split_inclusive([' ', '=', ',', '/']).map(plain).collect()
+}
+
+/// A year `may_be_bare` only where its line shows that it is no date and no count. An equinox that is
+/// given in any other words is not J2000, unless its line `says_j2000`.
+fn is_other_equinox(word: &str, rest: &[&str], may_be_bare: bool, says_j2000: bool) -> bool {
     let before_year = OLD_EQUINOXES.iter().find_map(|year| word.strip_suffix(year));
-    let value =
-        rest.iter().take(4).find(|word| !is_in(", is of", word)).filter(|_| word == "equinox");
+    let gives_one = word == "equinox" || word == "precessed" && rest.first() == Some(&"to");
+    let value = rest.iter().take(4).find(|word| !is_in(", / is of to", word)).filter(|_| gives_one);
     let year = value.and_then(|value| value.trim_start_matches(['j', 'b']).parse::<u16>().ok());
-    is_in("fk4 besselian", word)
+    is_in("fk4 besselian jnow", word)
         || (word == "fk" && rest.first() == Some(&"4"))
         || before_year.is_some_and(|start| is_in("b j eq equinox ra rab de deb dec", start))
         || (before_year == Some("") && may_be_bare)
-        || value == Some(&"date")
-        || year.is_some_and(|year| year != 2000 && (1500..2500).contains(&year))
+        || value.is_some_and(|value| *value == "date" || year.is_none() && !says_j2000)
+        || year.is_some_and(|year| year != 2000 && YEARS_OF_EQUINOXES.contains(&year))
 }
 
 /// The words of a `line` that speaks of degrees or radians, any of which may be a column's name.

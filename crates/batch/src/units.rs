@@ -6,6 +6,7 @@ use std::f64::consts::PI;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 
+use crate::remarks::{add_marks, lasting_marks};
 use crate::roles::metadata_without_role;
 use crate::stated::{CONVERTED_FROM, SEXAGESIMAL_IN};
 
@@ -58,12 +59,15 @@ pub fn unrecorded_unit<'a>(given: &'a Field, known: &Field) -> Option<&'a str> {
 /// A column's metadata as it is stored. A stored type has no metadata inside it, so the unit of a
 /// field such as `flux` in a struct moves up to the column, under the key `unit.flux`.
 pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
-    let mut metadata = metadata_without_role(field);
+    let mut stored = field.clone().with_metadata(metadata_without_role(field));
+    let marks = Vec::from_iter(lasting_marks(&stored));
+    stored.metadata_mut().remove(crate::MAY_BE_IN);
+    add_marks(marks, &mut stored);
+    let mut metadata = std::mem::take(stored.metadata_mut());
     // Each batch may have another.
     metadata.remove(crate::EPOCH_OF_FILE);
     metadata.remove(crate::FILLS_SKY_IN);
     metadata.remove(crate::SETTLED_TYPE);
-    metadata.remove(crate::MAY_BE_IN);
     metadata.remove(crate::VALUES_ALLOW);
     if let Some(unit) = metadata.remove(SEXAGESIMAL_IN).filter(|unit| unit == "deg") {
         metadata.insert(CONVERTED_FROM.into(), unit);

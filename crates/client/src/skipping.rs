@@ -2,7 +2,7 @@
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::{is_null, not, or};
-use skyweave_batch::{Intake, Purpose};
+use skyweave_batch::{Intake, Measures, Purpose, convertible};
 use skyweave_error::{Error, Result};
 use skyweave_formats::valid_positions;
 use skyweave_query::Query;
@@ -37,6 +37,17 @@ impl Input {
             let has_no_position = not(&valid_positions(ra, dec)?);
             let doubted =
                 has_no_position.and_then(|of| or(&of, &is_null(id)?)).map_err(Error::internal)?;
+            // An error or an epoch that was given as a number has no column here, and is sound.
+            let given = |at: usize| rows.column_by_name(layout.schema.field(at).name());
+            let is_checked =
+                |it| layout.motion.is_checked(it) && given(layout.motion.columns[&it]).is_some();
+            let measures = Measures::read(&layout, is_checked, |at| {
+                given(at)
+                    .ok_or_else(|| Error::internal("a column is missing"))
+                    .and_then(convertible)
+            })?;
+            let is_doubted = |row| doubted.value(row) || measures.may_refuse(row);
+            let doubted = BooleanArray::from(Vec::from_iter((0..rows.num_rows()).map(is_doubted)));
             if doubted.true_count() == 0 {
                 return not(&doubted).map_err(Error::internal);
             }

@@ -56,6 +56,7 @@ mod web;
 
 pub use astropy::fk5_in_icrs;
 pub use batch::Batches;
+pub use copies::{check_needs_no_comment, with_doubts_described};
 pub use csv::{csv_header, csv_rows};
 pub use fits::{read_area, read_moc};
 pub use format::Format;

@@ -61,7 +61,7 @@ impl Default for Within {
 /// A radius for each right row, within which it is the partner of any left row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnRadii {
-    /// The right side's column of them, in its declared unit or else in arcseconds.
+    /// The right side's column of them, which may be named with its unit, as in `size:arcmin`.
     pub column: String,
     /// Whether the nearest partners are those with the least separation over their radius.
     pub is_scaled: bool,

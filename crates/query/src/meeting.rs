@@ -28,9 +28,9 @@ impl Task {
             });
         };
         let (binding, mut ranked) = (self.binding(), all.clone());
-        let radii = binding.ranking_column().map(|column| {
-            binding.radii_in((Side::Right, column), &ranked.remove_column(all.num_columns() - 1))
-        });
+        let radii = binding
+            .ranking_column()
+            .map(|_| binding.radii_in(Side::Right, &ranked.remove_column(all.num_columns() - 1)));
         let radii = radii.transpose()?.unwrap_or_default();
         let chosen = choose(&ranked, join, &radii).map_err(Error::internal)?;
         let mut piece = Piece { rows: chosen.len() as u64, ..Piece::default() };

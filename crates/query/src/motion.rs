@@ -6,6 +6,7 @@ use skyweave_ledger::{AtEpoch, GIVE_A_YEAR, Layout};
 use skyweave_sky::join::{Comparison, Limit, When};
 use skyweave_sky::{Quantity, Radius, YEARS};
 
+use crate::motion_marks::{check_epoch_is_its_own, has_unnamed_motions};
 use crate::{Binding, Side, Source, Test};
 
 /// The epoch of a match that names none, but is given an epoch or a motion with one of its tables. As in
@@ -25,7 +26,8 @@ pub fn implied_epoch([left, right]: [&Layout; 2]) -> Result<Option<AtEpoch>> {
 fn has_overlooked_motion(layout: &Layout) -> Result<bool> {
     Ok(!layout.motion.has(Quantity::PmEast)
         && (DeclaredMotion::check_none_is_text(&layout.schema).is_err()
-            || DeclaredMotion::default().find(&layout.schema)?.has(Quantity::PmEast)))
+            || DeclaredMotion::default().find(&layout.schema)?.has(Quantity::PmEast)
+            || has_unnamed_motions(layout)))
 }
 
 impl Binding {
@@ -143,6 +145,10 @@ impl Binding {
                     "the {side} side has no epoch, which a match with proper motion needs; give epoch with its table, or when its catalog is created{other}"
                 ));
             }
+            if gives_epochs || motion.changes_with_time() {
+                check_epoch_is_its_own(layout)
+                    .map_err(|error| error.within(format_args!("the {side} side")))?;
+            }
             if gives_epochs {
                 continue;
             }
@@ -164,6 +170,11 @@ impl Binding {
         if has_overlooked_motion(layout)? {
             DeclaredMotion::check_none_is_text(&layout.schema)
                 .map_err(|error| error.within(format_args!("the {side} side")))?;
+            if has_unnamed_motions(layout) {
+                return Err(invalid!(
+                    "the {side} side has columns that were its proper motions where it came from; name them as pm, with an epoch, when you match or ingest the table, or leave them out if its rows are to stay put"
+                ));
+            }
             return Err(invalid!(
                 "the {side} catalog has columns of proper motion, but was not created with pm, which cannot be added later; ingest its rows into a new catalog"
             ));

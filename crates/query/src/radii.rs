@@ -8,9 +8,10 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
-use arrow::datatypes::{Float64Type, UInt64Type};
-use skyweave_batch::{scale_of, scaled_numbers};
+use arrow::datatypes::{Field, Float64Type, UInt64Type};
+use skyweave_batch::{in_unit, named_unit, scale_of, scaled_numbers, unit_for};
 use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::Layout;
 use skyweave_sky::{Astrometry, Extent, Extremes, Quantity, Radius};
 
 use crate::filter::{AtHand, Filter};
@@ -26,13 +27,52 @@ const SLACK: f64 = 1.0 + 1e-5;
 /// A column's radius may be ten degrees, give or take the rounding of its unit.
 const WIDEST_ARCSEC: f64 = 36_000.0 * (1.0 + 1e-7);
 
+/// The column of `layout` that a radius names, and the unit if it states one, as `size:arcmin` does.
+fn find<'a>(radius: &'a str, layout: &Layout) -> Option<(usize, Option<&'a str>)> {
+    let column = |name| layout.schema.fields().find(name).map(|(column, _)| column);
+    column(radius).map(|column| (column, None)).or_else(|| {
+        let (name, unit) = radius.rsplit_once(':')?;
+        Some((column(name)?, Some(unit)))
+    })
+}
+
+/// The column that a `radius` names, with the unit in which it is read.
+fn with_unit(radius: &str, layout: &Layout) -> Result<Field> {
+    let (column, stated) = find(radius, layout).ok_or_else(|| {
+        invalid!(
+            "the radius is '{radius:.80}', but the right side has no such column; give a number, or choose from {}",
+            layout.column_names()
+        )
+    })?;
+    let field = layout.schema.field(column);
+    let unit =
+        stated.map_or_else(|| unit_for(Quantity::Error, "radius", field), |it| Ok(it.into()))?;
+    Ok(in_unit(field, &unit))
+}
+
+fn arcsec_per_unit(radius: &str, layout: &Layout) -> Result<f64> {
+    scale_of(Quantity::Error, &with_unit(radius, layout)?)
+}
+
 impl Binding {
+    /// Spells out a unit that only the name of the column of radii gives. A node of release 0.6 then
+    /// refuses the match, where it would have taken those radii for arcseconds.
+    pub(crate) fn state_unit_of_radii(&mut self) {
+        let layout = self.layouts.get(self.holding(Side::Right) as usize);
+        if let Some((radii, layout)) = self.query.own_radii.as_mut().zip(layout)
+            && let Ok(field) = layout.schema.field_with_name(&radii.column)
+            && let Some(unit) = named_unit(Quantity::Error, field).filter(|unit| unit != "arcsec")
+        {
+            radii.column = format!("{}:{unit}", radii.column);
+        }
+    }
+
     /// The column that has the radius of each row of a side, if the match names one. A scout of those
     /// has only a left side.
     pub(crate) fn radius_column(&self, side: Side) -> Option<usize> {
         let whose = if self.query.join.is_some() { self.holding(Side::Right) } else { Side::Left };
         let radii = self.query.own_radii.as_ref().filter(|_| side == whose)?;
-        self.layouts.get(side as usize)?.schema.index_of(&radii.column).ok()
+        Some(find(&radii.column, self.layouts.get(side as usize)?)?.0)
     }
 
     /// The same for the right side, if partners are ranked by their separations over it.
@@ -41,13 +81,10 @@ impl Binding {
         self.radius_column(Side::Right)
     }
 
-    /// The `values` of a side's `column` of radii in arcseconds, with NaN for each that matches nothing.
-    pub(crate) fn radii_in(
-        &self,
-        (side, column): (Side, usize),
-        values: &ArrayRef,
-    ) -> Result<Vec<f64>> {
-        let scale = scale_of(Quantity::Error, self.layouts[side as usize].schema.field(column))?;
+    /// The `values` of a side's column of radii in arcseconds, with NaN for each that matches nothing.
+    pub(crate) fn radii_in(&self, side: Side, values: &ArrayRef) -> Result<Vec<f64>> {
+        let name = self.query.own_radii.as_ref().map_or("", |radii| &radii.column);
+        let scale = arcsec_per_unit(name, &self.layouts[side as usize])?;
         let radii = scaled_numbers(values, scale);
         Ok(Vec::from_iter(radii.iter().map(|&it| if it >= 0.0 { it.abs() } else { f64::NAN })))
     }
@@ -59,13 +96,8 @@ impl Binding {
             return Ok(());
         };
         let (name, layout) = (&radii.column, &self.layouts[self.holding(Side::Right) as usize]);
-        let field = layout.schema.field_with_name(name).map_err(|_| {
-            invalid!(
-                "the radius is '{name:.80}', but the right side has no such column; give a number, or choose from {}",
-                layout.column_names()
-            )
-        })?;
-        scale_of(Quantity::Error, field)?;
+        let field = with_unit(name, layout)?;
+        scale_of(Quantity::Error, &field)?;
         let problem = if !field.data_type().is_numeric() && !field.data_type().is_null() {
             "it does not hold numbers; name one that does"
         } else if join.radius != Radius::UNLIMITED || self.query.uncertainty.uses_errors() {
@@ -104,13 +136,13 @@ impl Binding {
         segments: &dyn Segments,
     ) -> Result<Option<Vec<f64>>> {
         if let Some(column) = self.radius_column(side) {
-            let radii = self.radii_in((side, column), &read(column)?)?;
+            let radii = self.radii_in(side, &read(column)?)?;
             let counts = |row: &usize| selected.is_none_or(|selected| selected[*row]);
             let Some(row) = (0..rows).filter(counts).find(|&row| radii[row] > WIDEST_ARCSEC) else {
                 return Ok(Some(radii));
             };
             return Err(invalid!(
-                "column '{}' has a radius of {:.4} degrees, and 10 is the most; declare its unit if \
+                "column '{0}' has a radius of {1:.4} degrees, and 10 is the most; name it with its unit, as in '{0}:mas', if \
                  that is not arcseconds, or leave such rows out with where",
                 self.layouts[side as usize].schema.field(column).name(),
                 radii[row] / 3600.0
@@ -210,9 +242,8 @@ impl Plan {
             return Ok(());
         };
         let (name, now) = (&radii.column, &layouts[0]);
-        let scale_in = |layout: &Arc<skyweave_ledger::Layout>| {
-            Some(scale_of(Quantity::Error, layout.schema.field_with_name(name).ok()?).ok())
-        };
+        let scale_in =
+            |layout: &Arc<Layout>| find(name, layout).map(|_| arcsec_per_unit(name, layout).ok());
         if rows.shapes.layouts(now).find_map(scale_in).is_none_or(|it| Some(it) == scale_in(now)) {
             return Ok(());
         }

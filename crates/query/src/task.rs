@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::filter::Filter;
 use crate::grammar::check_size;
+use crate::motion_marks::mark_motions;
 use crate::terms::Scope;
 use crate::unit::naming_bytes;
 use crate::within::level_field;
@@ -208,10 +209,11 @@ impl Task {
         // A name that is repeated adds no column, and need not go to the nodes.
         let mut named = HashSet::new();
         binding.query.columns.retain(|name| named.insert(name.clone()));
-        let Binding { query, layouts, .. } = &binding;
-        if layouts.len() != query.sources().count() {
+        if binding.layouts.len() != binding.query.sources().count() {
             return Err(Error::internal("a source has no layout"));
         }
+        binding.state_unit_of_radii();
+        let Binding { query, layouts, .. } = &binding;
         if query.join.is_some() || query.region.is_some() || query.batch.is_some() {
             for (source, layout) in query.sources().zip(layouts) {
                 if let Source::Catalog(name) = source {
@@ -489,6 +491,7 @@ fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Outpu
             choose(Output::Column(side, column), field.clone().with_name(name));
         }
     }
+    sides.iter().for_each(|&side| mark_motions(&mut chosen, side, query.join.is_none()));
     Ok(chosen)
 }
 

@@ -5,6 +5,8 @@ use std::collections::HashSet;
 use arrow::datatypes::Field;
 use datafusion::common::Column;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan};
+use skyweave_ledger::Layout;
+use skyweave_query::unusual_motions;
 
 use crate::cells::Scan;
 
@@ -25,12 +27,20 @@ fn is_stored_position(plan: &LogicalPlan, column: &Column) -> bool {
 
 /// The names of the columns of `table` that are a catalog's own position.
 pub(crate) fn stored_position(table: &TableScan) -> Vec<String> {
+    stored_names(table, |layout| vec![layout.ra, layout.dec])
+}
+
+/// The same for its proper motions, if their names would not show that.
+pub(crate) fn stored_motions(table: &TableScan) -> Vec<String> {
+    stored_names(table, unusual_motions)
+}
+
+fn stored_names(table: &TableScan, columns: impl Fn(&Layout) -> Vec<usize>) -> Vec<String> {
     let Some(scan) = Scan::of(table).filter(|scan| scan.matching.is_none()) else {
         return Vec::new();
     };
     let layout = &scan.layouts[0];
-    let fields =
-        [layout.ra, layout.dec].into_iter().filter_map(|at| layout.schema.fields().get(at));
+    let fields = columns(layout).into_iter().filter_map(|at| layout.schema.fields().get(at));
     fields.map(|field| field.name().clone()).collect()
 }
 

@@ -18,7 +18,9 @@ use datafusion::sql::sqlparser::ast::Statement as Syntax;
 use futures::FutureExt;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_batch::{FILLS_SKY_IN, Marks, VALUES_ALLOW};
+use skyweave_batch::{
+    ColumnNames, EPOCH_OF_FILE, FILLS_SKY_IN, Marks, VALUES_ALLOW, metadata_without_role,
+};
 use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Reply, Want};
 use skyweave_query::{
@@ -275,7 +277,9 @@ fn analyse(
     checkpoint().map_err(carry)?;
     let plan = plainly(subqueries::as_joins(plan)?)?;
     let declare = |(field, marks): (&Arc<Field>, Marks)| {
-        let mut field = Field::clone(field).with_nullable(true);
+        // A statement may have moved a position, or put another table's motions beside it.
+        let labels = metadata_without_role(field);
+        let mut field = Field::clone(field).with_nullable(true).with_metadata(labels);
         marks.label(&mut field);
         // It speaks of an upload's values, and would outlive their conversion.
         field.metadata_mut().remove(FILLS_SKY_IN);
@@ -284,7 +288,22 @@ fn analyse(
         field
     };
     let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().zip(marks).map(declare)));
-    Ok((plan, Arc::new(schema)))
+    Ok((plan, Arc::new(without_outdated_epoch(schema))))
+}
+
+/// A position is no longer at its file's epoch once either half of it has been computed.
+fn without_outdated_epoch(answer: Schema) -> Schema {
+    let dated = |field: &Field| field.metadata().contains_key(EPOCH_OF_FILE);
+    if !answer.fields().iter().any(|field| dated(field)) {
+        return answer;
+    }
+    let mut fields = answer.fields().to_vec();
+    if let [ra, dec] = ColumnNames::default().positions(&answer)[..]
+        && !dated(&fields[dec])
+    {
+        Arc::make_mut(&mut fields[ra]).metadata_mut().remove(EPOCH_OF_FILE);
+    }
+    Schema::new(fields)
 }
 
 fn plain_name(field: &Field) -> String {

@@ -15,7 +15,9 @@ use arrow::json::{StructMode, WriterBuilder};
 use serde_json::{Value, json};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::votable::{self, Declaration, Info, Pieces, Serialization};
-use skyweave_formats::{csv_header, csv_rows, spell, spelt_schema};
+use skyweave_formats::{
+    check_needs_no_comment, csv_header, csv_rows, spell, spelt_schema, with_doubts_described,
+};
 
 use crate::answer::one_piece;
 use crate::floats::Floats;
@@ -66,19 +68,20 @@ impl Format {
             Self::VoTable => Box::new(VoTable::new(schema, Serialization::TableData, false)),
             Self::Tap(serialization) => Box::new(VoTable::new(schema, serialization, true)),
             Self::Separated(delimiter) => {
-                Box::new(Separated { head: csv_header(&schema, delimiter), delimiter })
+                Box::new(Separated { head: csv_header(&schema, delimiter), schema, delimiter })
             }
             Self::Json => Box::new(Json::new(&schema)),
         })
     }
 }
 
-/// The encoder that `make` gives, for a format that has no way to say what a period of pandas counts.
+/// The encoder that `make` gives, for a format that has no way to say what a period of pandas counts,
+/// and that keeps the doubts about a column only in its description.
 pub(crate) fn spelling_periods(
     schema: &SchemaRef,
     make: impl FnOnce(SchemaRef) -> Box<dyn Encoder>,
 ) -> Box<dyn Encoder> {
-    let written = spelt_schema(schema);
+    let written = with_doubts_described(&spelt_schema(schema));
     let encoder = make(written.clone());
     if written == *schema { encoder } else { Box::new(Spelling { written, encoder }) }
 }
@@ -145,6 +148,7 @@ impl Encoder for VoTable {
 
 struct Separated {
     head: Vec<u8>,
+    schema: SchemaRef,
     delimiter: u8,
 }
 
@@ -157,6 +161,10 @@ impl Encoder for Separated {
     }
 
     fn rows(&mut self, batch: &RecordBatch) -> Result<Pieces> {
+        // Stock clients would take a comment for the names of the columns.
+        if !self.head.is_empty() {
+            check_needs_no_comment(&self.schema, batch)?;
+        }
         let rows = csv_rows(batch, self.delimiter)?;
         Ok(one_piece([take(&mut self.head), rows].concat()))
     }

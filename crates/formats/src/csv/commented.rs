@@ -8,6 +8,8 @@
 use std::borrow::Cow;
 use std::iter::zip;
 
+use skyweave_batch::{PositionUnit, says_icrs};
+
 use super::layout::{DELIMITERS, Layout};
 use super::records::Records;
 use super::subheading::{is_number, is_word};
@@ -59,7 +61,12 @@ impl Commented {
             headers.retain(|names| names_a_position(names));
         }
         let [names] = <[_; 1]>::try_from(headers).ok()?;
-        if position_among(&names).is_some_and(|position| is_among_parts(position, &row)) {
+        // A label or a unit stands over no field, and would shift the position that follows it.
+        let position = position_among(&names);
+        let leading = &names[..position.map_or(names.len(), |[ra, dec]| ra.max(dec))];
+        if !leading.iter().all(|word| may_be_a_name(word))
+            || position.is_some_and(|position| is_among_parts(position, &row))
+        {
             return None;
         }
         let names = names.into_iter().map(Cow::into_owned).collect();
@@ -92,6 +99,15 @@ impl Commented {
         }
         Some(found)
     }
+}
+
+/// Whether a `word` of a comment is no label such as `Columns:`, and no note on a name such as `(deg)` or `J2000`.
+fn may_be_a_name(word: &str) -> bool {
+    let is_note =
+        word.parse::<PositionUnit>().is_ok() || (says_icrs(word) && word.len() <= "J2000".len());
+    let starts_well =
+        word.chars().next().is_none_or(|first| first.is_alphanumeric() || first == '_');
+    starts_well && !word.ends_with([':', '=']) && !is_number(word) && !is_note
 }
 
 /// Whether both halves of a `position` fall among fields of a `row` such as `12 30 48.0 -10 30 36`.

@@ -17,7 +17,7 @@ use crate::printed::{PRINTED_BYTES, Printer};
 /// About how many bytes a batch and its text take together, for each byte of the batch.
 const GROWTH: usize = 4;
 
-/// Writes the table under a comment, if its position would otherwise pass for ICRS degrees and may not be.
+/// Writes the table under a comment, if it would otherwise pass for being in a unit or a frame that it may not be in.
 pub(crate) fn write_with_doubts(
     mut out: impl Write,
     delimiter: u8,

@@ -102,6 +102,12 @@ impl Header {
         primary.remarks.get(&0).inspect(|remarks| self.remarks.entry(0).or_default().join(remarks));
     }
 
+    /// Takes the value of `key` from an `outer` header, unless this one has it.
+    pub(super) fn inherit(&mut self, key: &str, outer: &Self) {
+        let given = self.text(key).or(outer.text(key)).map(str::to_owned);
+        self.values.extend(given.map(|value| (key.to_owned(), value)));
+    }
+
     pub(super) fn is_primary(&self) -> bool {
         self.is_primary
     }
@@ -131,10 +137,7 @@ impl Header {
         let [frame @ .., _epoch] = FRAME_KEYWORDS;
         let own = OtherFrame::of_keywords(|key| self.text(key).map(str::to_owned));
         if own.is_none() && frame.iter().all(|key| self.text(key).is_none()) {
-            for key in FRAME_KEYWORDS {
-                let given = self.text(key).or(outer.text(key)).map(str::to_owned);
-                self.values.extend(given.map(|value| (key.to_owned(), value)));
-            }
+            FRAME_KEYWORDS.iter().for_each(|key| self.inherit(key, outer));
         }
     }
 

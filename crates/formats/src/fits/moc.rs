@@ -9,6 +9,7 @@ use arrow::datatypes::{DataType, UInt64Type};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::{Cell, Key};
 
+use super::probability::other_frame;
 use super::tables;
 use crate::Table;
 use crate::input::InputFile;
@@ -24,8 +25,8 @@ pub fn read_moc(path: &Path) -> Result<Vec<Range<Key>>> {
     let is_of_sky = |kind| kind == "SPACE" || (kind == "T" && keyword("ORDERING") == Some("NUNIQ"));
     if !keyword("MOCDIM").or(keyword("MOC")).is_none_or(is_of_sky) {
         return Err(refusal("it covers times or frequencies"));
-    } else if keyword("COORDSYS").is_some_and(|frame| frame != "C") {
-        return Err(refusal("its COORDSYS is not C"));
+    } else if let Some(why) = other_frame(&tables[0].header) {
+        return Err(refusal(&why));
     } else if !matches!(keyword("ORDERING"), Some("NUNIQ" | "RANGE")) {
         return Err(refusal("its ORDERING is neither NUNIQ nor RANGE"));
     }

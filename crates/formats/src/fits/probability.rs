@@ -12,6 +12,7 @@ use super::header::Header;
 use super::moc::{cell_of_unique, file_at};
 use super::{read_moc, tables};
 use crate::Table;
+use crate::frames::{OtherFrame, left_open_by_keywords};
 
 /// This is an NSIDE of 2048, the finest that is published. Reading such a map may take 2 GB.
 const DEEPEST_FLAT_ORDER: u8 = 11;
@@ -27,9 +28,6 @@ pub fn read_area(path: &Path) -> Result<Area> {
         let mut names = schema.fields().iter().map(|field| field.name().as_str());
         names.find(|name| name.eq_ignore_ascii_case(wanted))
     };
-    let is_equatorial = |frame: &str| {
-        ["C", "Q", "CELESTIAL", "EQUATORIAL", "ICRS"].contains(&&*frame.to_ascii_uppercase())
-    };
     // Fermi's maps have the second name. The third is what healpy calls the only column of IceCube's.
     let unnamed = column("T").filter(|_| schema.fields().len() == 1);
     let flat = column("PROB").or(column("PROBABILITY")).or(unnamed);
@@ -40,14 +38,31 @@ pub fn read_area(path: &Path) -> Result<Area> {
         (None, None) => Err(invalid!(
             "it has no column PROB, nor UNIQ with PROBDENSITY; give a map of probability, or a MOC"
         )),
-        _ if !header.text("COORDSYS").is_none_or(is_equatorial) => {
-            Err(invalid!("its COORDSYS is not C; rotate it to equatorial coordinates"))
-        }
+        _ if let Some(why) = other_frame(&header) => Err(invalid!(
+            "{why}; rotate it to equatorial coordinates or, if it is in those, set its table's COORDSYS to C"
+        )),
         (Some((cells, densities)), _) => multi_order(&table, cells, densities),
         (None, Some(probabilities)) => flat_map(&table, probabilities, &header),
     };
     let map = densities.and_then(Densities::into_levels);
     map.map(Area::Map).map_err(|error| error.within(&file))
+}
+
+/// Why a map with this `header` may not be in equatorial coordinates.
+pub(super) fn other_frame(header: &Header) -> Option<String> {
+    let keyword = |key: &str| header.text(key).map(str::to_owned);
+    if let Some(frame) = keyword("COORDSYS") {
+        let is_equatorial =
+            ["C", "Q", "CELESTIAL", "EQUATORIAL", "ICRS"].contains(&&*frame.to_ascii_uppercase());
+        return (!is_equatorial).then(|| "its COORDSYS is not C".into());
+    }
+    let remarked = header
+        .remarks
+        .values()
+        .filter_map(|it| left_open_by_keywords(it.clone(), keyword).frame())
+        .min();
+    let frame = OtherFrame::of_keywords(keyword).map(|it| it.topic()).or(remarked)?;
+    Some(format!("its header speaks of {}", frame.name()))
 }
 
 fn multi_order(table: &Table, cells: &str, densities: &str) -> Result<Densities> {

@@ -151,6 +151,7 @@ fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
         if matches!(header.text("XTENSION"), Some("BINTABLE" | "A3DTABLE" | "TABLE")) {
             header.inherit_frame(&Header::of_cards(&cards).map_err(failed)?);
             header.inherit_frame(&primary);
+            header.inherit("COORDSYS", &primary);
             header.inherit_remarks(&primary);
             tables.push(Extension { number, header, start });
         }

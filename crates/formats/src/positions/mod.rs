@@ -16,7 +16,7 @@ use skyweave_error::Result;
 
 pub use invalid::valid_positions;
 pub(crate) use own_names::{
-    count_axes, names_a_position, names_any_position, position_among, position_in,
+    count_axes, named_positions, names_a_position, names_any_position, position_among, position_in,
     possible_positions,
 };
 pub(crate) use remarked::see_positions;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use skyweave_batch::{ColumnNames, degrees_per_unit, has_twin_names, is_degrees, unit_of};
+use skyweave_batch::{
+    ColumnNames, DEGREE, NO_ANGLE, degrees_per_unit, dimension_of, has_twin_names, unit_of,
+};
 
 /// The words for RA, and those for declination.
 const AXES: [&str; 2] = [
@@ -95,16 +97,27 @@ pub(crate) fn position_in(schema: &Schema, names: &ColumnNames) -> Option<[usize
     })
 }
 
-/// Every two columns that a reader of the table may take for a position, or be told to. If none are
-/// named as one, those are any neighbours that could hold angles.
-pub(crate) fn possible_positions(schema: &Schema) -> Vec<[usize; 2]> {
+/// Every two columns that are named as a position.
+pub(crate) fn named_positions(schema: &Schema) -> Vec<[usize; 2]> {
     let mut pairs = Vec::from_iter(position_in(schema, &ColumnNames::default()));
     pairs.extend(named_pairs(schema, axis_of_any).map(|[ra, dec]| [ra[0], dec[0]]));
+    pairs
+}
+
+/// Every two columns that a reader of the table may take for a position, or be told to. If none are
+/// named as one, those are any neighbours that could hold such angles.
+pub(crate) fn possible_positions(schema: &Schema) -> Vec<[usize; 2]> {
+    let mut pairs = named_positions(schema);
     if pairs.is_empty() {
         let may_be_half = |&column: &usize| {
             let (field, name) = (schema.field(column), schema.field(column).name().to_lowercase());
-            let is_angle = |unit| is_degrees(unit) || degrees_per_unit(field).is_some();
-            let may_be_bare = field.data_type().is_floating();
+            // To this, an `h` is a time.
+            let is_angle = |_| {
+                dimension_of(field)
+                    .is_some_and(|it| it.size >= 1.0 && it.powers.keys().eq([DEGREE]))
+            };
+            let may_be_bare =
+                field.data_type().is_floating() && !field.metadata().contains_key(NO_ANGLE);
             name.starts_with("ra")
                 || name.starts_with("de")
                 || unit_of(field).map_or(may_be_bare, is_angle)

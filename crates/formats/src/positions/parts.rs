@@ -48,7 +48,7 @@ pub(super) fn sums(schema: &Schema, stated: Option<PositionUnit>) -> Result<Opti
     let all = [&ra[..], &dec, &[sign]].concat();
     for (half, [.., seconds]) in [(&ra, RA_PARTS), (&dec, DEC_PARTS)] {
         if let [_, minutes] = half[..]
-            && let Some(next) = seconds_after(minutes, &all, schema)
+            && let Some(next) = seconds_after(minutes, (&all, ra.len() == 3), schema)
         {
             return Err(invalid!(
                 "column '{}' follows '{}', and may hold the seconds of that sexagesimal angle; \
@@ -103,11 +103,20 @@ fn check_unit(part: &Field, units: &str) -> Result<()> {
 }
 
 /// The column after these `minutes`, if it may hold their seconds. Any column may follow the last of
-/// `all` the parts, so there it must be named or described as seconds.
-fn seconds_after<'a>(minutes: usize, all: &[usize], schema: &'a Schema) -> Option<&'a Field> {
+/// `all` the parts, so there it must be named or described as seconds, unless they are to be expected:
+/// whole arcminutes are far coarser than an RA that `has_seconds_of_ra`.
+fn seconds_after<'a>(
+    minutes: usize,
+    (all, has_seconds_of_ra): (&[usize], bool),
+    schema: &'a Schema,
+) -> Option<&'a Field> {
     let next = schema.fields().get(minutes + 1).filter(|_| !all.contains(&(minutes + 1)))?;
     let is_seconds = |word: &str| SECONDS.split(' ').any(|listed| listed == word);
-    let has_seconds = |text: &str| words_in(text).iter().any(|word| is_seconds(word));
+    let has_seconds = |text: &str| {
+        let lower = text.to_lowercase();
+        lower.split(|it: char| !it.is_alphabetic()).any(is_seconds)
+            || words_in(text).iter().any(|word| is_seconds(word))
+    };
     let (name, description) = (next.name(), next.metadata().get("description"));
     // `S1400` is a flux, and `e_RAm` an error.
     let is_flux =
@@ -121,7 +130,11 @@ fn seconds_after<'a>(minutes: usize, all: &[usize], schema: &'a Schema) -> Optio
     let is_called_so = (has_seconds(name) && !is_flux)
         || is_nameless
         || description.is_some_and(|text| text.contains("eclination") && has_seconds(text));
-    (!is_other && (is_called_so || all.iter().any(|&part| part > minutes))).then_some(next)
+    let is_expected = has_seconds_of_ra
+        && !schema.field(minutes).data_type().is_floating()
+        && !(is_flux || description.is_some() || name.to_lowercase().contains("mag"));
+    (!is_other && (is_called_so || is_expected || all.iter().any(|&part| part > minutes)))
+        .then_some(next)
 }
 
 /// Whether a column is named as seconds, tenths or the like that [`from_parts`] would leave out.

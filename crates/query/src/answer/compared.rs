@@ -139,7 +139,7 @@ impl Job<'_> {
         let is_used = |quantity| self.task.binding().uses(side, quantity);
         let read = || match self.task.binding().radius_column(side) {
             Some(column) => {
-                let radii = self.task.binding().radii_in((side, column), &run.column(column)?)?;
+                let radii = self.task.binding().radii_in(side, &run.column(column)?)?;
                 Ok(Measures(vec![(Quantity::Error, radii.into())]))
             }
             None => Measures::read(self.task.layout(run.side), is_used, |it| run.column(it)),

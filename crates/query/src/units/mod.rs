@@ -4,6 +4,7 @@
 //! be [able to meet](term). Statements and conditions both use this.
 //! journal/0712-a-unit-survives-a-product.md and 0900-marks-and-units-pass-by-default.md have the reasons.
 
+mod doubt;
 mod term;
 
 use std::f64::consts::{E, PI};
@@ -12,8 +13,10 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
+use skyweave_batch::Topic;
 use skyweave_error::Result;
 
+use self::doubt::Doubt;
 use self::term::{ARCSECOND, Term};
 use crate::coercion::is_comparison;
 use crate::{SkyFunction, carry, explain};
@@ -64,6 +67,7 @@ pub struct Units {
     terms: Vec<Term>,
     /// Its value, if it is a constant.
     constant: Option<f64>,
+    doubt: Doubt,
 }
 
 impl Units {
@@ -74,12 +78,18 @@ impl Units {
 
     /// Those of a separation in arcseconds.
     pub(crate) fn of_separation() -> Self {
-        Self::of(Term::angle(ARCSECOND))
+        Self { doubt: Doubt::of_separation(false), ..Self::of(Term::angle(ARCSECOND)) }
     }
 
     /// Those of any other column.
     pub fn declared_by(field: &Field) -> Self {
-        Term::declared_by(field).map(Self::of).unwrap_or_default()
+        let declared = Term::declared_by(field).map(Self::of).unwrap_or_default();
+        Self { doubt: Doubt::about(field), ..declared }
+    }
+
+    /// The kinds of unit that it is in, if it would not be right as an error, a radius or a motion with no unit.
+    pub fn other_units(&self) -> impl Iterator<Item = Topic> {
+        self.terms.iter().filter_map(Term::other_unit)
     }
 
     /// Its value, if it is a constant.
@@ -88,23 +98,25 @@ impl Units {
     }
 
     fn of(term: Term) -> Self {
-        Self { terms: vec![term], constant: None }
+        Self { terms: vec![term], ..Self::default() }
     }
 
     /// Whether there is anything to remember of the value.
     pub fn are_known(&self) -> bool {
-        !self.terms.is_empty() || self.constant.is_some()
+        !self.terms.is_empty() || self.constant.is_some() || self.doubt.is_any()
     }
 
     /// Those of a value that is any one of these.
     pub fn any_of<'a>(choices: impl IntoIterator<Item = &'a Self>) -> Self {
         let choices = Vec::from_iter(choices);
         let terms = choices.iter().flat_map(|choice| &choice.terms).cloned();
-        Self::from_terms(terms, if let [only] = choices[..] { only.constant } else { None })
+        let constant = if let [only] = choices[..] { only.constant } else { None };
+        let doubt = Doubt::of_all(choices.iter().map(|choice| &choice.doubt));
+        Self { doubt, ..Self::from_terms(terms, constant) }
     }
 
     fn from_terms(terms: impl Iterator<Item = Term>, constant: Option<f64>) -> Self {
-        let mut units = Self { terms: Vec::new(), constant };
+        let mut units = Self { constant, ..Self::default() };
         for term in terms {
             if units.terms.len() < MOST_TERMS && !units.terms.iter().any(|it| it.is_like(&term)) {
                 units.terms.push(term);
@@ -120,11 +132,24 @@ impl Units {
         operands: &[&Self],
         field_of: &dyn Fn(&Expr) -> Option<FieldRef>,
     ) -> Result<Self> {
+        let units = Self::declared_after(operation, operands, field_of)?;
+        if matches!(operation, Expr::ScalarFunction(call) if call.name() == "get_field") {
+            return Ok(units);
+        }
+        let doubts = Vec::from_iter(operands.iter().map(|it| (&it.doubt, it.constant)));
+        Ok(Self { doubt: Doubt::after(operation, &doubts)?, ..units })
+    }
+
+    fn declared_after(
+        operation: &Expr,
+        operands: &[&Self],
+        field_of: &dyn Fn(&Expr) -> Option<FieldRef>,
+    ) -> Result<Self> {
         use {Expr as X, Operator as O};
         let all = || Self::any_of(operands.iter().copied());
         let tested = |operands: &[&Self]| Self::met(operands)?.check_compared();
         Ok(match (operation, operands) {
-            (X::Literal(value, _), _) => Self { terms: Vec::new(), constant: number(value) },
+            (X::Literal(value, _), _) => Self { constant: number(value), ..Self::default() },
             (_, [left, right]) if let Some(op) = operator_of(operation) => match op {
                 O::Multiply => left.times(right),
                 // The 1 of a reciprocal vouches for nothing.
@@ -196,7 +221,7 @@ impl Units {
         })
     }
 
-    /// Those of an aggregate or a window. The rows of a union may be in different units.
+    /// Those of an aggregate or a window.
     fn of_many(name: &str, arguments: &[&Self]) -> Result<Self> {
         let many = match (name, arguments) {
             ("var" | "var_pop", [value]) => value.power(2.0),
@@ -224,7 +249,7 @@ impl Units {
     }
 
     fn constant(value: f64) -> Self {
-        Self { terms: Vec::new(), constant: Some(value) }
+        Self { constant: Some(value), ..Self::default() }
     }
 
     /// What `change` makes of its terms.
@@ -278,7 +303,7 @@ impl Units {
     }
 
     /// Those of any one of these `operands`, unless two of them cannot meet.
-    fn met(operands: &[&Self]) -> Result<Self> {
+    pub fn met(operands: &[&Self]) -> Result<Self> {
         let all = Self::any_of(operands.iter().copied()).check_alike()?;
         let mut earlier = Self::default();
         for operand in operands.iter().filter(|operand| !operand.terms.is_empty()) {

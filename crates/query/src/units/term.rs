@@ -10,9 +10,11 @@ use std::f64::consts::PI;
 
 use arrow::datatypes::Field;
 use skyweave_batch::{
-    DEGREE, Dimension, HOUR_SECONDS, MAGNITUDE, METRE, SECOND, dimension_of, is_known_base, unit_of,
+    DEGREE, Dimension, HOUR_SECONDS, MAGNITUDE, METRE, SECOND, Topic, YEAR_SECONDS, dimension_of,
+    in_unit, is_known_base, named_unit, unit_of,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_sky::Quantity;
 
 pub(super) const ARCSECOND: f64 = 1.0 / 3600.0;
 const RADIAN: f64 = 180.0 / PI;
@@ -48,6 +50,8 @@ pub(super) struct Term {
     powers: BTreeMap<String, f64>,
     /// The product of each choice among its constants.
     factors: Vec<f64>,
+    /// The product of them all.
+    total: f64,
     /// A column in it that declares a unit. A distance or a position needs no declaration.
     column: Option<Declared>,
     /// Whether it has several columns or distances.
@@ -86,6 +90,7 @@ impl Term {
             size: 1.0,
             powers: BTreeMap::new(),
             factors: vec![1.0],
+            total: 1.0,
             column: None,
             is_compound: false,
             has_parsecs: false,
@@ -94,7 +99,12 @@ impl Term {
         }
     }
 
+    /// That of a column whose unit is declared, or ends its name.
     pub(super) fn declared_by(field: &Field) -> Option<Self> {
+        let named =
+            [Quantity::Error, Quantity::PmEast].into_iter().find_map(|it| named_unit(it, field));
+        let named = named.map(|unit| in_unit(field, &unit));
+        let field = named.as_ref().unwrap_or(field);
         let Dimension { size, powers, has_parsecs, is_logarithm } =
             dimension_of(field).filter(|_| !field.data_type().is_temporal())?;
         let (name, unit) = (field.name().clone(), unit_of(field)?.to_owned());
@@ -118,6 +128,24 @@ impl Term {
         self.measures(DEGREE)
     }
 
+    /// The kind of unit that it is in, if it is an angle but not in arcseconds, or a rate but not in mas/yr.
+    pub(super) fn other_unit(&self) -> Option<Topic> {
+        let rate = Self { size: ARCSECOND / 1000.0 / YEAR_SECONDS, ..Self::angle(1.0) };
+        let rate = rate.times(&Self { powers: [(SECOND.into(), -1.0)].into(), ..Self::number() });
+        let (usual, topic) = match self.is_angle() {
+            true if self.size / self.total >= 0.5 => {
+                (Self::angle(ARCSECOND), Topic::ErrorsInDegrees)
+            }
+            true => (Self::angle(ARCSECOND), Topic::SmallAngles),
+            false if self.function.is_none() && self.powers == rate.powers => (rate, Topic::Rates),
+            false => return None,
+        };
+        // It may have been converted, or converted back.
+        let multiple = away_from_one(self.total * usual.size / self.size);
+        let is_usual = self.check_meets(&usual).is_ok() && multiple <= 10.0 * (1.0 + TOLERANCE);
+        (self.is_declared() && !is_usual).then_some(topic)
+    }
+
     fn measures(&self, base: &str) -> bool {
         self.function.is_none() && self.powers.len() == 1 && self.powers.get(base) == Some(&1.0)
     }
@@ -129,6 +157,7 @@ impl Term {
                 it.size,
                 &it.powers,
                 &it.factors,
+                it.total,
                 it.is_declared(),
                 it.is_compound,
                 it.leeway,
@@ -196,7 +225,12 @@ impl Term {
         Some(match self.angle_after(factor) {
             // `distance(...) * 3600` is in arcseconds, and nothing else.
             Some((size, _)) if self.column.is_none() => Self { size, ..self.clone() },
-            _ => Self { factors: products(&self.factors, &[1.0, factor]), leeway, ..self.clone() },
+            _ => Self {
+                factors: products(&self.factors, &[1.0, factor]),
+                total: self.total * factor,
+                leeway,
+                ..self.clone()
+            },
         })
     }
 
@@ -217,6 +251,7 @@ impl Term {
             size: self.size * other.size,
             powers,
             factors: products(&self.factors, &other.factors),
+            total: self.total * other.total,
             column,
             is_compound: true,
             has_parsecs: self.has_parsecs || other.has_parsecs,
@@ -226,10 +261,14 @@ impl Term {
     }
 
     pub(super) fn power(&self, power: f64) -> Self {
+        // A law such as `lum = power(mass, 3.5)` is fitted to the numbers, in whatever units they are.
+        let is_fitted = power.fract() != 0.0 && power.abs() > 0.5;
         Self {
+            leeway: if is_fitted { Leeway::Free } else { self.leeway },
             size: self.size.powf(power),
             powers: self.powers.iter().map(|(base, own)| (base.clone(), own * power)).collect(),
             factors: self.factors.iter().map(|factor| factor.powf(power)).collect(),
+            total: self.total.powf(power),
             column: self.column.clone().map(|it| Declared { power: it.power * power, ..it }),
             ..self.clone()
         }
@@ -301,12 +340,19 @@ impl Term {
             are_close(multiple, 1.0)
                 || factor != 1.0 && multiple < ROUGHEST_CONVERSION
                 || is_small && away_from_one(factor) > LARGEST_MULTIPLE
+                // Half a diameter in arcminutes is 30 times as many arcseconds.
+                || are_close(multiple, 2.0) && away_from_one(factor) > 10.0
         };
         let has_conversion =
             |ours: &f64| wanted.factors.iter().any(|theirs| converts(ours / theirs));
         match term.factors.iter().any(has_conversion) || !needed.is_normal() {
             true => Ok(()),
-            false => Err(column.unconverted(needed.powf(1.0 / column.power), wanted)),
+            false => {
+                // A ratio is compared with a constant.
+                let has_constant =
+                    term.factors.len().max(wanted.factors.len()) > 1 || term.powers.is_empty();
+                Err(column.unconverted(needed.powf(1.0 / column.power), wanted, has_constant))
+            }
         }
     }
 
@@ -335,10 +381,18 @@ impl Term {
                 || both(&|term| term.among_angles().is_angle())
                 || !both(&|term| !term.powers.is_empty())
                 || has_same_unit
+                || apart.is_a_parallax_times_its_distance()
                 || both(&|term| term.powers.contains_key(MAGNITUDE))
                 || apart.leeway >= needed
         };
         if is_sound { Ok(()) } else { Err(column.unconvertible(&theirs.place())) }
+    }
+
+    /// Whether it is one AU or its reciprocal, so that `1 / parallax` in mas may meet a distance in kpc.
+    fn is_a_parallax_times_its_distance(&self) -> bool {
+        const AU_METRES: f64 = 1.496e11;
+        let is_an_au = |it: &Self| it.measures(METRE) && are_close(it.size, AU_METRES);
+        self.has_parsecs && (is_an_au(self) || is_an_au(&self.power(-1.0)))
     }
 
     fn has_unknown_base(&self) -> bool {
@@ -386,17 +440,24 @@ impl Term {
 }
 
 impl Declared {
-    fn unconverted(&self, conversion: f64, wanted: &Term) -> Error {
+    fn unconverted(&self, conversion: f64, wanted: &Term, has_constant: bool) -> Error {
         let (Self { name, unit, .. }, place) = (self, wanted.place());
         let (signs, amount) = match self.is_logarithm {
             true => (['+', '-'], away_from_one(conversion).log10()),
             false => (['*', '/'], away_from_one(conversion)),
         };
-        let sign = signs[usize::from(conversion < 1.0)];
+        let [sign, back] = [conversion < 1.0, conversion >= 1.0].map(|it| signs[usize::from(it)]);
         let amount: f64 = format!("{amount:.9e}").parse().unwrap_or(amount);
-        invalid!(
-            "column '{name:.80}' is in '{unit:.40}', but {place}; convert it, as in '{name:.80} {sign} {amount:?}'"
-        )
+        let converted = format!("{name:.80} {sign} {amount:?}");
+        // Only its author knows whether `50 * parallax` is fifty parallaxes, or 50,000 AU.
+        let remedy = match has_constant {
+            true => format!(
+                "if the constant beside it does not convert it, write '{converted}' in its place, \
+                 and if it does, say so with '{converted} {back} {amount:?}'"
+            ),
+            false => format!("convert it, as in '{converted}'"),
+        };
+        invalid!("column '{name:.80}' is in '{unit:.40}', but {place}; {remedy}")
     }
 
     fn unconvertible(&self, place: &str) -> Error {

@@ -71,6 +71,7 @@ pub(super) fn marks_after(
         _ if keeps_unit(name) => Marks::any_of(arguments.iter().copied()),
         _ if is_unitless(name) => Marks::default(),
         ("sin" | "cos" | "tan" | "cot", _) => Marks::of_trigonometry(arguments),
+        ("asin" | "acos" | "atan" | "atan2", _) => Marks::of_inverse(arguments),
         _ => Marks::of_arithmetic(arguments),
     };
     Ok(match (operation, operands) {
@@ -82,6 +83,7 @@ pub(super) fn marks_after(
             (O::Multiply, [Some(factor), _]) => right.times(*factor),
             (O::Multiply, [_, Some(factor)]) => left.times(*factor),
             (O::Divide, [_, Some(divisor)]) => left.times(1.0 / divisor),
+            (O::Multiply | O::Divide, _) => Marks::of_product(operands),
             _ if op.is_numerical_operators() => Marks::of_arithmetic(operands),
             _ => Marks::default(),
         },

@@ -16,18 +16,20 @@ use datafusion::logical_expr::{
     BinaryExpr, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, Operator, cast,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use skyweave_batch::Marks;
+use skyweave_batch::{Marks, Topic, with_doubt_of_survey};
 use skyweave_error::{Error, invalid};
 use skyweave_query::{Language, SkyFunction, Units, carry};
 
 use super::frames::marks_after;
 use crate::exact::NAMED;
-use crate::lineage::{columns_of, stored_position};
+use crate::lineage::{columns_of, stored_motions, stored_position};
 
 /// Gives the marks of the columns of `plan`, whose types must have been settled.
 pub(crate) fn check_quotients(plan: &LogicalPlan, language: Language) -> Result<Vec<Marks>> {
     let known = by_place(plan, check(plan, &[], language)?);
-    Ok(Vec::from_iter(known.into_iter().map(|origin| origin.marks)))
+    Ok(Vec::from_iter(
+        known.into_iter().map(|origin| origin.marks.with(origin.units.other_units())),
+    ))
 }
 
 /// The origin of each of the columns of `plan`, of which so much is `known`.
@@ -96,8 +98,11 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
             known.clear();
             let each = inputs.iter().zip(each).map(|(input, known)| by_place(input, known));
             let each = Vec::from_iter(each);
-            let at = |place| merge(each.iter().filter_map(|origins| origins.get(place)));
-            (0..width).map(|place| (column(place), at(place))).collect()
+            let at = |place| each.iter().filter_map(move |origins| origins.get(place));
+            for place in (0..width).filter(|_| each.len() > 1) {
+                Units::met(&Vec::from_iter(at(place).map(|it| &it.units))).map_err(carry)?;
+            }
+            (0..width).map(|place| (column(place), merge(at(place)))).collect()
         }
         LogicalPlan::Unnest(lists) => {
             let given = by_place(&lists.input, std::mem::take(&mut known));
@@ -105,12 +110,14 @@ fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) ->
             (0..width).map(column).zip(from).collect()
         }
         LogicalPlan::TableScan(table) => {
-            let position = stored_position(table);
+            let (position, motions) = (stored_position(table), stored_motions(table));
             let origins = made.fields().iter().map(|field| {
+                let field = &with_doubt_of_survey(field, made.as_arrow());
                 let (units, marks) = match position.contains(field.name()) {
                     true => (Units::of_position(), Marks::of_position(field)),
                     false => (Units::declared_by(field), Marks::of(field)),
                 };
+                let marks = marks.with(motions.contains(field.name()).then_some(Topic::Motions));
                 Origin { units, marks, ..Origin::default() }
             });
             (0..width).map(column).zip(origins).collect()
