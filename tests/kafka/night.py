@@ -126,8 +126,8 @@ class Night:
 
     def _start(self, number):
         consumer = {"associate": {"radius": 1}, "bad_messages": {"topic": "bad"}}
-        # Unlike a broker, the mock can end the session of a member that waits to join, and never
-        # answer it. The client asks again only after this long, which is five minutes by default.
+        # The mock can end the session of a member that waits to join, without answering it.
+        # The client asks again only after this long, which is five minutes by default.
         consumer["kafka"] = {"max.poll.interval.ms": 15_000}
         job = (
             self._site.running("consume", **consumer)

@@ -1,11 +1,13 @@
 """Each trouble is blamed on the settings, on a message or on the moment."""
 
+import threading
 from contextlib import ExitStack, closing
 
 import pytest
-from confluent_kafka import KafkaError
+from confluent_kafka import KafkaError, TopicPartition
 
 import skyweave
+from skyweave.kafka import consumer, settings
 from skyweave.kafka.clients import Outlet
 from skyweave.kafka.troubles import translated
 from tests.kafka.conftest import ALERT, CANDIDATE, alert, alerts
@@ -20,6 +22,7 @@ from tests.kafka.mocks import (
 )
 from tests.kafka.test_consuming import BAD, own_group
 from tests.kafka.test_repeats import rows
+from tests.kafka.test_settings import SOUND
 
 
 def test_a_mistake_in_the_settings_stops_the_consumer_and_skips_nothing(site):
@@ -35,8 +38,8 @@ def test_a_mistake_in_the_settings_stops_the_consumer_and_skips_nothing(site):
             "name none": {},
         }
         runs = [
-            stack.enter_context(site.running("consume", **BAD, **own_group(said), **settings))
-            for said, settings in mistakes.items()
+            stack.enter_context(site.running("consume", **BAD, **own_group(said), **own))
+            for said, own in mistakes.items()
         ]
         for said, process in zip(mistakes, runs, strict=True):
             assert process.wait(PATIENCE_SECONDS) == 2 and said in process.log().splitlines()[-1]
@@ -103,3 +106,19 @@ def test_a_number_that_no_schema_can_have_and_a_huge_field_make_a_message_bad(si
 def test_only_an_answer_of_the_broker_refuses_a_sign_in(said, kind):
     """The words are those of librdkafka's source."""
     assert type(translated(KafkaError(KafkaError._AUTHENTICATION, said))) is kind
+
+
+def test_a_consumer_that_is_closing_asks_nothing_about_an_assignment(site, monkeypatch):
+    """librdkafka would deliver one that was waiting, and might never answer the question."""
+
+    class Closing:
+        def subscribe(self, topics, on_assign, on_revoke):
+            self.close = lambda: on_assign(self, [TopicPartition("in", 0)])
+
+        def committed(self, *_):
+            pytest.fail("it has asked")
+
+    monkeypatch.setattr(consumer, "new_consumer", lambda _: Closing())
+    (path := site.folder / "own.toml").write_text(SOUND.replace('"sky"', repr(site.store["store"])))
+    (stop := threading.Event()).set()
+    consumer.consume(settings.of_consumer(str(path)), stop)

@@ -37,21 +37,17 @@ def consume(settings: Consuming, stop: threading.Event) -> None:
     with (
         closing(Scout(settings.kafka)) as scout,
         settings.store.open() as sky,
-        closing(new_consumer(settings.kafka)) as consumer,
+        closing(_Run(settings, sky, scout, bad)) as run,
         ThreadPoolExecutor(_PARTITIONS_AT_ONCE) as threads,
     ):
-        run = _Run(settings, sky, (consumer, scout), bad)
         while not stop.is_set():
             run.gather()
             run.store(threads)
 
 
 class _Run:
-    def __init__(
-        self, settings: Consuming, sky: Sky, clients: tuple[Consumer, Scout], bad: BadMessages
-    ) -> None:
-        self._settings, self._sky, self._bad = settings, sky, bad
-        self._consumer, self._scout = clients
+    def __init__(self, settings: Consuming, sky: Sky, scout: Scout, bad: BadMessages) -> None:
+        self._settings, self._sky, self._scout, self._bad = settings, sky, scout, bad
         own = summary_of(sky, settings.catalog)
         self._trial = Trial(settings, own.schema.names if own else [])
         self._witness = Witness(sky, settings.catalog)
@@ -60,8 +56,13 @@ class _Run:
         self._count = self._bytes = 0
         self._failure: Exception | None = None
         self._checked, self._all_checked = 0.0, time.monotonic()
+        self._consumer, self._is_closed = new_consumer(settings.kafka), False
         self._consumer.subscribe(settings.topics, on_assign=self._take, on_revoke=self._let_go)
         _log.info("waiting for partitions of %s", ", ".join(settings.topics))
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._consumer.close()
 
     def gather(self) -> None:
         """Polls for one message at a time, so that none outlives a rebalance."""
@@ -124,6 +125,9 @@ class _Run:
         self._consumer.commit(offsets=offsets, asynchronous=True)
 
     def _take(self, consumer: Consumer, given: list[TopicPartition]) -> None:
+        # Closing a client delivers an assignment that was waiting, but answers no request any more.
+        if self._is_closed:
+            return
         try:
             finder = Finder(self._sky, self._settings, self._scout, self._trial, self._bad)
             places = finder.places(consumer.committed(given, TIMEOUT_SECONDS) if given else [])
