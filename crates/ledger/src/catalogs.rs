@@ -329,17 +329,32 @@ impl Catalogs {
         Some((catalog.as_owner(), segments.cloned().collect()))
     }
 
+    /// What a back-up keeps of these. Every field is named, so that a new one cannot be left out unawares.
     pub(crate) fn contents(&self, cluster: ClusterId, horizon: Version) -> Contents {
-        let Self { version, by_creation, last_dropped, quotas, timeline, .. } = self.clone();
+        let Self {
+            version,
+            by_creation,
+            last_dropped,
+            quotas,
+            revoked_tokens,
+            timeline,
+            // These travel beside the contents.
+            leaps: _,
+            // These are about calls that are under way, and none of those outlives a restore.
+            loads: _,
+            last_given_up: _,
+            quotas_changed: _,
+            viewer: _,
+        } = self.clone();
         let catalogs = by_creation.into_iter().map(|(_, catalog)| catalog).collect();
-        let (origin, revoked_tokens) = (Origin { cluster, version }, self.revoked_tokens.clone());
+        let origin = Origin { cluster, version };
         Contents { origin, horizon, catalogs, last_dropped, quotas, revoked_tokens, timeline }
     }
 
     /// What takes the place of these, which have nothing but revoked tokens.
     pub(crate) fn restored(
         &self,
-        Contents { origin, catalogs, last_dropped, quotas, revoked_tokens, timeline, .. }: Contents,
+        Contents { origin, catalogs, last_dropped, quotas, revoked_tokens, timeline, horizon: _ }: Contents,
         leaps: Leaps,
         level: Level,
     ) -> Self {
