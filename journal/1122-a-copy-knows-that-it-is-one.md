@@ -11,6 +11,9 @@ The segments already remembered the inodes and the times of birth of their folde
 
 While that file is there, no retention runs. The first entry that may make a version is preceded by a leap, which is a new kind of entry and so waits for level 2.
 
+A copy that has its original's path has probably been put back, so it refuses the times between its last version and its first opening even before that leap.
+A mirror elsewhere answers them with its last version, for that is what its readers want, and it cannot know better.
+
 | other option | why not |
 |---|---|
 | Keep the folder's name in the ledger | A mirror at level 1 would not be known |

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -40,7 +41,10 @@ def test_a_copy_that_is_put_back_uses_no_lost_version_or_id_or_time(twins, put_b
     lost_version, lost_object = send(store, 1)
     lost_time = now()
     put_back(copy, store)
-    skyweave.open(store).close()
+    with skyweave.open(store) as sky:
+        assert ids(sky.search("stars", at=now())) == [0]
+        with pytest.raises(skyweave.NotFound, match="restored"):
+            sky.search("stars", at=lost_time)
     version, first_object = send(store, 2)
     assert version > lost_version and first_object > lost_object
     assert send(store, 3) == (version + 1, first_object + 1)
@@ -53,6 +57,12 @@ def test_a_copy_that_is_put_back_uses_no_lost_version_or_id_or_time(twins, put_b
 
 def test_a_store_that_is_renamed_counts_on(twins, tmp_path):
     assert send(twins[0].rename(tmp_path / "renamed"), 1) == (2, 2)
+
+
+def test_a_mirror_answers_for_a_time_from_before_it_was_made(twins, tmp_path):
+    before = now()
+    with skyweave.open(shutil.copytree(twins[0], tmp_path / "mirror")) as sky:
+        assert ids(sky.search("stars", at=before)) == [0]
 
 
 def test_a_query_by_time_writes_nothing_to_the_ledger(twins):
@@ -87,6 +97,22 @@ def test_a_mirror_that_is_opened_in_mid_refresh_keeps_the_files_that_have_come(t
         shutil.copy2(pack, mirror / "segments")
     skyweave.open(mirror).close()
     shutil.copytree(store, mirror, ignore=shutil.ignore_patterns("*.pack"), dirs_exist_ok=True)
+    with skyweave.open(mirror) as sky:
+        assert ids(sky.search("stars")) == [0, 1]
+
+
+def test_nor_does_it_replace_a_ledger_that_is_half_copied(twins):
+    store, mirror = twins
+    skyweave.open(mirror).close()
+    send(store, 1)
+    ledger = (store / "ledger.sqlite").read_bytes()
+    with open(mirror / "ledger.sqlite", "wb", buffering=0) as copy:
+        copy.write(ledger[: len(ledger) // 2])
+        with suppress(skyweave.Unavailable):
+            skyweave.open(mirror).close()
+        copy.write(ledger[len(ledger) // 2 :])
+    the_ledger = shutil.ignore_patterns("ledger.sqlite")
+    shutil.copytree(store, mirror, ignore=the_ledger, dirs_exist_ok=True)
     with skyweave.open(mirror) as sky:
         assert ids(sky.search("stars")) == [0, 1]
 

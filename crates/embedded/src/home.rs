@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use skyweave_error::{Error, Result};
+use skyweave_ledger::Time;
+use skyweave_protocol::machine_time;
 use skyweave_store::hard_links::{is_linked, replace};
 
 use super::{LEDGER_FILE, SEGMENTS_FOLDER, unreadable};
@@ -19,7 +21,8 @@ use super::{LEDGER_FILE, SEGMENTS_FOLDER, unreadable};
 const HOME_FILE: &str = "segments/home";
 /// This shows that a home which is absent was deleted on purpose. Earlier releases made neither file.
 const CONSENT_FILE: &str = "segments/home.known";
-/// This shows that the store has not been changed since it was copied.
+/// This shows that the store has not been changed since it was copied. It is empty unless the copy has been put
+/// back in its original's place, and then says when that was first seen.
 const COPY_FILE: &str = "segments/copied";
 const PARTS: [&str; 2] = [SEGMENTS_FOLDER, LEDGER_FILE];
 
@@ -65,16 +68,19 @@ impl Home {
 
     /// To fail is no error, for a store on a full disk must still be able to make room.
     fn remember(&self) {
-        let is_known =
-            Self::remembered_in(&self.path).is_ok_and(|home| home.as_ref() == Some(self));
+        let known = Self::remembered_in(&self.path).ok().flatten();
+        let is_known = known.as_ref() == Some(self);
         let is_new_copy = self.looks_copied() && !self.path.join(COPY_FILE).exists();
+        let is_put_back = known.is_some_and(|home| home.path == self.path);
+        let put_back = if is_put_back { machine_time().to_string() } else { String::new() };
         let [segments, ledger] = &self.folders;
         let bytes = [segments, ledger, self.path.as_os_str().as_bytes()].join(&b'\n');
         let ledger = self.path.join(LEDGER_FILE);
         let write =
             |name, bytes| replace(&self.path.join(name), &ledger, |file| file.write_all(bytes));
         let home = [(HOME_FILE, &bytes[..]), (CONSENT_FILE, &[])].into_iter().filter(|_| !is_known);
-        let mut files = is_new_copy.then_some((COPY_FILE, &[][..])).into_iter().chain(home);
+        let mut files =
+            is_new_copy.then_some((COPY_FILE, put_back.as_bytes())).into_iter().chain(home);
         if let Err(cause) = files.try_for_each(|(name, bytes)| write(name, bytes)) {
             tracing::warn!(%cause, "cannot note where the store is");
         }
@@ -145,6 +151,11 @@ pub(super) fn enter(folder: &Path) -> Result<Standing> {
 /// Whether the store in `folder` is a copy that has not been changed since it was copied.
 pub(super) fn is_copy(folder: &Path) -> bool {
     Home::at(folder).is_ok_and(|own| own.looks_copied()) || folder.join(COPY_FILE).exists()
+}
+
+/// When such a copy was first seen in its original's place, if that is where it is.
+pub(super) fn put_back_at(folder: &Path) -> Option<Time> {
+    std::fs::read_to_string(folder.join(COPY_FILE)).ok()?.parse().ok()
 }
 
 /// Notes that it has been changed. If this fails, it only leaps once more.

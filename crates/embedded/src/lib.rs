@@ -144,6 +144,8 @@ async fn open(
     let is_temporary = purpose == Purpose::Temporary;
     let is_home = is_temporary || on_disk(&folder, home::enter).await? == Standing::Home;
 
+    let is_copy = on_disk(&folder, |folder| Ok(home::is_copy(folder))).await?;
+
     let workers = Workers::default();
     let open_store = move |path: &Path| match purpose {
         Purpose::Temporary => Store::open_temporary(path),
@@ -164,7 +166,13 @@ async fn open(
     let (witness, its_lock) = ((store.clone(), anchor), lock.clone());
     let open_log = move |path: &Path| match purpose {
         Purpose::Temporary => EmbeddedLog::open_temporary(path),
-        _ => EmbeddedLog::open_for_store(path, witness, &its_lock, (!is_home).then_some(claim)),
+        _ => EmbeddedLog::open_for_store(
+            path,
+            witness,
+            &its_lock,
+            (!is_home).then_some(claim),
+            is_copy,
+        ),
     };
     let log = Arc::new(on_disk(&folder.join(LEDGER_FILE), open_log).await?);
     let only = node.clone();
@@ -181,14 +189,13 @@ async fn open(
         on_disk(&folder, move |folder| unclaimed::set_aside(folder, &strays, access)).await?;
     }
     let (its_store, its_state) = (store.clone(), state.clone());
-    let is_half_copied = move |folder: &Path| {
-        Ok(home::is_copy(folder) && unclaimed::may_be_half_copied(folder, &its_store, &its_state))
-    };
+    let is_half_copied =
+        move |folder: &Path| Ok(unclaimed::may_be_half_copied(folder, &its_store, &its_state));
     let tidies = is_alone
         && is_home
         && matches!(purpose, Purpose::Use | Purpose::Serve)
         && state.cluster.is_some()
-        && !on_disk(&folder, is_half_copied).await?
+        && !(is_copy && (log.is_damaged() || on_disk(&folder, is_half_copied).await?))
         && !on_disk(&folder.join(LEDGER_FILE), |path| Ok(hard_links::would_change_hands(path)))
             .await?;
 

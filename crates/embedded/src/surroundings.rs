@@ -52,6 +52,10 @@ impl Surroundings for Local {
         self.may_be_copy.fetch_and(is_copy, SeqCst) && is_copy
     }
 
+    fn put_back_at(&self) -> Option<Time> {
+        self.is_copy().then(|| home::put_back_at(&self.folder))?
+    }
+
     fn stop_being_a_copy(&self) {
         if self.may_be_copy.swap(false, SeqCst) {
             home::stop_being_a_copy(&self.folder);

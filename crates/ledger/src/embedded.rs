@@ -74,19 +74,27 @@ impl EmbeddedLog {
     ///
     /// The log changes only once the `guard` has succeeded, and while `lock` is held. An append outlives
     /// a caller who gives up, so it holds the lock itself until it has ended.
+    ///
+    /// A file that is being copied over looks damaged. So if the store `is_copy`, it is left to a write or a check to mend.
     pub fn open_for_store(
         path: &Path,
         (store, folder): (Arc<Store>, Anchor),
         lock: &Arc<impl Send + Sync + 'static>,
         guard: Option<Guard>,
+        is_copy: bool,
     ) -> Result<Self> {
         let mut files = Files::new(path, Database::open(path, DURABLE)?);
         files.spare = Some(Spare::of(path));
         files.witness = Some(Witness::new(store, folder, Access::like(path)));
         (files.lock, files.guard) = (Some(Arc::downgrade(lock) as _), guard);
         // Whatever stays wrong is met again by the first call that it matters to.
-        let _ = files.mend_if_damaged(Check);
+        let _ = files.mend_if_damaged(if is_copy { Read } else { Check });
         Ok(Self::on(files))
+    }
+
+    /// Whether damage has been found, and not mended.
+    pub fn is_damaged(&self) -> bool {
+        self.files.is_damaged.load(Ordering::Relaxed)
     }
 
     /// Where the spare of a store's log at `path` is.

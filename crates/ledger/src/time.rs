@@ -173,7 +173,7 @@ impl Timeline {
     }
 
     /// Notes that the store is a copy, which goes on from its latest version at this time.
-    pub(crate) fn leap(&mut self, now: Time) {
+    pub fn leap(&mut self, now: Time) {
         let copied = self.began().unwrap_or(now).max(self.latest);
         self.lost.push(Time(copied.0.saturating_add(1))..now);
     }

@@ -24,8 +24,14 @@ impl View {
     /// The last version that had been made by `time`. This fails if the versions' times cannot show which that was.
     pub(crate) async fn version_at(&self, time: Time) -> Result<Version> {
         let state = self.state_after(time).await?;
-        let (timeline, horizon) = (&state.catalogs.timeline, state.calendar.horizon);
-        let opened = self.roster.surroundings().map(|store| store.opened());
+        let (mut timeline, horizon) = (state.catalogs.timeline.clone(), state.calendar.horizon);
+        let store = self.roster.surroundings();
+        // The ledger hears of that only with the copy's first change.
+        store
+            .and_then(|store| store.put_back_at())
+            .into_iter()
+            .for_each(|then| timeline.leap(then));
+        let opened = store.map(|store| store.opened());
         if let Some(began) =
             timeline.began().or(opened).filter(|&of| time < of && !timeline.is_whole())
         {

@@ -24,6 +24,9 @@ pub trait Surroundings: Send + Sync {
     /// Whether the store is a copy that has not been changed since it was copied.
     fn is_copy(&self) -> bool;
 
+    /// When that copy took the place of its original, if it has. The versions that it lacks were made before then.
+    fn put_back_at(&self) -> Option<Time>;
+
     /// Notes that the copy has become a store of its own.
     fn stop_being_a_copy(&self);
 
