@@ -269,8 +269,6 @@ class Sky:
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         changes = flag("evolve", evolve), texts("replaces", replaces), flag("upsert", upsert)
         reach = association.asked(associate)
-        if isinstance(table, Result):
-            table._answer.check_stays_private_as(catalog)
         native = self._open()
         with (
             _batch.spare_key(key) as spare_key,
@@ -278,6 +276,8 @@ class Sky:
             ExitStack() as stack,
         ):
             with _batch.before_sending(key):
+                if isinstance(table, Result):
+                    table._answer.check_stays_private_as(catalog, call)
                 known_names = partial(self._names_in, catalog, call)
                 rows, skipped = stack.enter_context(
                     sending(

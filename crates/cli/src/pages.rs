@@ -15,7 +15,7 @@ pub(crate) fn print(
 ) -> Result<u64> {
     let flush = |page: &mut Vec<RecordBatch>| {
         let table = pretty_format_batches_with_schema(schema.clone(), &std::mem::take(page))
-            .map(|table| table.to_string());
+            .map(|table| crate::terminal::inert_lines(&table.to_string()));
         print_page(table.map_err(|cause| invalid!("cannot print a row ({cause}); use --output"))?)
     };
     let (mut page, mut rows) = (Vec::new(), 0);

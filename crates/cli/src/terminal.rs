@@ -90,8 +90,19 @@ pub(crate) fn print_done(line: impl Display) -> Result<()> {
 
 /// Writes a line to standard error. If that fails, there is nowhere left to say so.
 pub(crate) fn note(line: impl Display) {
-    let line = line.to_string();
+    let line = inert_lines(&line.to_string());
     let _ = NOTES.write(move || writeln!(io::stderr(), "{line}"));
+}
+
+/// A user's `text` with its control characters escaped, so that it cannot forge a line or steer a terminal.
+pub(crate) fn inert(text: &str) -> String {
+    let shown = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.into() };
+    text.chars().map(shown).collect()
+}
+
+/// The same for a text that is meant to have several lines.
+pub(crate) fn inert_lines(text: &str) -> String {
+    Vec::from_iter(text.split('\n').map(inert)).join("\n")
 }
 
 /// `1 row` or `12,345 rows`.

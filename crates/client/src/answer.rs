@@ -27,6 +27,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::held::{Held, Recording};
+use self::privacy::Provenance;
 use crate::call::{SharedProgress, time_left};
 use crate::contiguous::contiguous;
 use crate::gateways::GatewayPeer;
@@ -64,8 +65,7 @@ pub struct Answer {
     key_of_whole: Option<String>,
     held: Held,
     count_may_vary: bool,
-    /// A table that it is made from, and that not everyone may read.
-    private_source: Option<String>,
+    provenance: Provenance,
 }
 
 impl Answer {
@@ -165,6 +165,7 @@ impl Answer {
         }
         let (version, question) = (prepared.version, question.pinned(prepared.version));
         let key = uuid::Uuid::new_v4().to_string();
+        let provenance = Provenance::new(&sky, prepared.private_source, prepared.sources);
         Ok(Self {
             sky,
             question,
@@ -181,7 +182,7 @@ impl Answer {
             key_of_whole: None,
             held: Held::new(prepared.may_vary),
             count_may_vary: prepared.count_may_vary,
-            private_source: prepared.private_source,
+            provenance,
         })
     }
 
@@ -308,12 +309,12 @@ impl Answer {
 
     /// Stores the rows as a table called `name`, atomically and durably, and gives the first version
     /// that has it. If the outcome is unknown, saving this same answer again settles it.
-    pub fn save(&self, name: &str, call: Call) -> Result<Version> {
-        self.check_stays_private_as(name)?;
+    pub fn save(&self, name: &str, mut call: Call) -> Result<Version> {
         let answer = self.of_held_rows().unwrap_or_else(|| self.clone());
         self.saved_as.save(name, |doubt, earlier| {
             // A save that is in doubt began before the reading, and must be settled.
             if earlier.is_empty() {
+                self.check_stays_private_as(name, &mut call)?;
                 self.held.check_none_is_lost()?;
             }
             answer.try_to_save(name, (doubt, earlier), call)

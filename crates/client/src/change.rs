@@ -1,6 +1,6 @@
 //! Changes that bring no rows: retracting, dropping, expiring and sharing, and a cluster's nodes.
 
-use skyweave_error::Result;
+use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Change, Grant, Retention, Space, TokenId, Version};
 use skyweave_protocol::Upgrade;
 
@@ -59,6 +59,16 @@ impl Sky {
     /// Has every gateway refuse the token with this `id`, for good.
     pub fn revoke(&self, id: TokenId, call: Call) -> Result<Version> {
         self.change(&Change::Revoke(id), call)
+    }
+
+    /// The same for a whole `token`. One that was pasted wrongly has another id, so it is refused.
+    pub fn revoke_whole(&self, (id, token): (TokenId, &str), mut call: Call) -> Result<Version> {
+        if self.ask(&mut call, |gateway| gateway.far.clone().is_foreign(token.into()))? {
+            return Err(invalid!(
+                "nothing was revoked, for that is no token of this cluster: it is damaged, or of other secrets; paste it again, or give its id"
+            ));
+        }
+        self.revoke(id, call)
     }
 
     /// How full the private space of `user` is, or else the caller's own.

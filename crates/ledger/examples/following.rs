@@ -128,13 +128,7 @@ fn main() {
     let matches = MatchList::from_iter(
         (1..catalogs.min(5)).map(|of| Match::all_pairs(of.to_string(), radius)),
     );
-    let sender = Principal {
-        token: None,
-        user: "camera".into(),
-        rights: vec![Right::Admin],
-        catalogs: Vec::new(),
-        takes_ownership: true,
-    };
+    let sender = Principal::new("camera", &[Right::Admin]);
     let (mut checkpoint, mut matched_at) = (Some(Checkpoint::of(&state).unwrap()), state.version());
     let mut entries = Vec::new();
     for group in 0..BATCHES / size {

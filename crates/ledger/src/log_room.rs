@@ -42,7 +42,12 @@ impl Room {
             self.prepaid_bytes = catalog.map_or(0, |catalog| catalog.prepaid_bytes());
         }
         let added = self.taken_bytes.saturating_sub(self.prepaid_bytes);
-        let so_far = |of: Space| Space { used_bytes: of.used_bytes + added, ..of };
+        let so_far = |of: Space| {
+            // The batches of one group may have different authors.
+            let is_for_a_guest =
+                commit.author.as_ref().is_some_and(|author| *author.user != of.user);
+            Space { used_bytes: of.used_bytes + added, is_for_a_guest, ..of }
+        };
         let space = self.space.clone().filter(|_| is_limited).map(so_far);
         InLog { space, bytes: self.share(commit.fingerprint.rows), object_bytes: self.object_bytes }
     }

@@ -110,6 +110,38 @@ pub struct Principal {
     pub takes_ownership: bool,
     /// Which token it is, unless the caller needed none.
     pub token: Option<TokenId>,
+    /// Whether the token is still good, for a call that goes on after its port has let it in.
+    pub standing: Standing,
+}
+
+/// Asks a port to check a token again. It is no part of who a caller is, so all compare as equal.
+#[derive(Clone, Default)]
+pub struct Standing(Option<Arc<dyn Fn() -> Result<()> + Send + Sync>>);
+
+impl Standing {
+    /// One that is good while `check` succeeds.
+    pub fn new(check: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
+        Self(Some(Arc::new(check)))
+    }
+
+    /// Succeeds unless the token has since expired, been revoked, or been retired with its key.
+    pub fn check(&self) -> Result<()> {
+        self.0.as_ref().map_or(Ok(()), |check| check())
+    }
+}
+
+impl PartialEq for Standing {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Standing {}
+
+impl fmt::Debug for Standing {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Standing")
+    }
 }
 
 /// Who sent a batch, as its commit records it, so that the ledger can judge whether they may.
@@ -134,6 +166,7 @@ impl Principal {
             catalogs: Vec::new(),
             takes_ownership: true,
             token: None,
+            standing: Standing::default(),
         }
     }
 

@@ -37,15 +37,18 @@ pub struct Space {
     pub old_bytes: u64,
     /// The most that may be used.
     pub quota_bytes: u64,
+    /// Whether a refusal is for another user, who may write to a table but must not learn of the rest.
+    #[serde(skip)]
+    pub is_for_a_guest: bool,
 }
 
 impl Space {
     /// Succeeds if there is room for so many more bytes.
     pub fn check_room(&self, bytes: u64) -> Result<()> {
-        let Self { user, used_bytes, old_bytes, quota_bytes } = self;
+        let Self { user, used_bytes, old_bytes, quota_bytes, is_for_a_guest } = self;
         let [used, old, quota] =
             [used_bytes, old_bytes, quota_bytes].map(|of| of.div_ceil(1 << 20));
-        Err(Error::Denied(if used_bytes + bytes.max(1) > *quota_bytes {
+        let to_its_owner = if used_bytes + bytes.max(1) > *quota_bytes {
             format!(
                 "this does not fit in the space of {user}, which holds {used} MiB of its quota of {quota} MiB; drop a table, or ask the operator for more with `skyweave quota`"
             )
@@ -55,6 +58,10 @@ impl Space {
             )
         } else {
             return Ok(());
+        };
+        Err(Error::Denied(match is_for_a_guest {
+            true => format!("this does not fit in the quota of {user}; ask {user} to make room"),
+            false => to_its_owner,
         }))
     }
 }
@@ -191,7 +198,7 @@ impl Catalogs {
         let (used_bytes, old_bytes) = (theirs.map(|(_, table)| count(table)))
             .fold((0, 0), |(used, old), table| (used + table.0, old + table.1));
         let quota_bytes = quota.copied().unwrap_or(USUAL_QUOTA_BYTES);
-        Space { user: user.into(), used_bytes, old_bytes, quota_bytes }
+        Space { user: user.into(), used_bytes, old_bytes, quota_bytes, is_for_a_guest: false }
     }
 
     /// The oldest unfinished load of each catalog of `user`. The least that the catalog counts for
@@ -204,7 +211,8 @@ impl Catalogs {
 
     /// The space whose quota holds for what `author` writes to `name`, if any does.
     pub fn limiting_space(&self, author: Option<&Author>, name: &str) -> Option<Space> {
-        author.filter(|author| !author.is_operator).and(space_of(name)).map(|user| self.space(user))
+        let (author, user) = author.filter(|author| !author.is_operator).zip(space_of(name))?;
+        Some(Space { is_for_a_guest: *author.user != *user, ..self.space(user) })
     }
 
     /// Succeeds if `author` has room for so many more bytes in `name`.

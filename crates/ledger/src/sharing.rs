@@ -2,6 +2,8 @@
 //!
 //! A gateway asks these questions before it proposes a change. They are no part of judging an entry.
 
+use std::collections::BTreeSet;
+
 use skyweave_error::{Error, Result, invalid};
 
 use crate::principal::space_of;
@@ -10,21 +12,46 @@ use crate::{Catalogs, EVERYONE, Grant, Principal, Right, Version};
 /// A message names no more users than this.
 const MOST_NAMED: usize = 10;
 
+/// The tables that an answer is made from, each by its name and a version at which it had that.
+pub type Sources = BTreeSet<(String, Version)>;
+
+/// Succeeds unless storing an answer as `name` would let everyone read the rows of its `private_source`.
+pub fn check_stays_private(private_source: Option<&str>, name: &str) -> Result<()> {
+    match private_source.filter(|_| space_of(name).is_none()) {
+        Some(source) => Err(Error::Denied(format!(
+            "this result is made from the private table '{source}', and everyone could read '{name}'; \
+             put it in your own space, as 'YOUR_USER~{name}', and share that if you mean to"
+        ))),
+        None => Ok(()),
+    }
+}
+
 impl Catalogs {
-    /// The first of these `names` whose table at `version` not everyone may read now. Without a
-    /// [viewer](crate::State::seen_by) there is none, for an embedded store has no users.
-    pub fn first_private<'a>(
-        &self,
-        names: impl IntoIterator<Item = &'a str>,
-        version: Version,
-    ) -> Option<String> {
-        self.viewer.as_ref()?;
-        names.into_iter().find(|name| self.is_private(name, version)).map(String::from)
+    fn is_private(&self, name: &str, version: Version) -> bool {
+        self.is_hidden_from(&Principal::new(EVERYONE, &[Right::Read]), name, version)
     }
 
-    fn is_private(&self, name: &str, version: Version) -> bool {
-        let anyone = Principal::new(EVERYONE, &[Right::Read]);
-        self.called(name, version).is_some_and(|table| !self.shows(Some(&anyone), table))
+    /// A name in another's space is hidden whether or not a table had it, so this tells nothing of that space.
+    fn is_hidden_from(&self, who: &Principal, name: &str, version: Version) -> bool {
+        self.called(name, version)
+            .map_or(who.needs_grant(name), |table| !self.shows(Some(who), table))
+    }
+
+    /// Succeeds if `who` may go on with an answer that is made from these `sources`.
+    pub fn check_still_shown(&self, who: &Principal, sources: &Sources) -> Result<()> {
+        self.check_token(who)?;
+        match sources.iter().find(|(name, version)| self.is_hidden_from(who, name, *version)) {
+            Some((name, _)) => Err(Error::NotFound(format!(
+                "there is no catalog '{name}' for you any more; ask its owner to share it"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// The first of these `sources` that not everyone may read now.
+    pub fn first_private_of(&self, sources: &Sources) -> Option<String> {
+        let private = sources.iter().find(|(name, version)| self.is_private(name, *version));
+        private.map(|(name, _)| name.clone())
     }
 
     /// Succeeds unless giving `name` the `new` one would open a private table to everyone.

@@ -70,7 +70,7 @@ pub use service::{
     CatalogSummary, Entrance, Heading, Ingest, MOST_BATCHES, MOST_KEYS_AT_ONCE,
     MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows, Run, Save, Service, Want, Withdraws,
 };
-pub use skyweave_ledger::{Principal, Right, TokenId, check_user_name};
+pub use skyweave_ledger::{Principal, Right, Standing, TokenId, check_user_name};
 pub use steering::{LIFE_OF_A_DETOUR, Steering, is_turned_away, turned_away};
 pub use timings::{Stopwatch, Timings};
 pub use user::User;

@@ -14,7 +14,7 @@ use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{
     Author, CallOutcome, Change, Digest, Layout, Look, Mark, MatchList, Origin, Ownership, Part,
-    Position, Principal, Space, Time, Version, schema_bytes,
+    Position, Principal, Sources, Space, Time, Version, schema_bytes,
 };
 use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key};
@@ -102,6 +102,11 @@ pub trait Service: Ping {
 
     /// The latest version, or the error that making `change` there would give. This changes nothing.
     async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment>;
+
+    /// Whether `token` is known to be none of this cluster's. Only a gateway's port has the keys to tell.
+    async fn is_foreign(self: Arc<Self>, _token: String) -> Result<bool> {
+        Ok(false)
+    }
 
     /// Changes what there was `as_of` then, and gives the first version that shows it.
     async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
@@ -359,6 +364,9 @@ pub struct Prepared {
     /// has such. They are of the position that its heading names.
     #[serde(default)]
     pub upload_regions: Vec<Option<Vec<skyweave_sky::Region>>>,
+    /// The tables that it reads, if it was asked with a token.
+    #[serde(default)]
+    pub sources: Sources,
 }
 
 /// One run of a query.
@@ -392,6 +400,9 @@ pub struct Run {
     pub is_for_a_batch: bool,
     /// If set, preparing it gives the cuts for about so many parts, however small its answer.
     pub partitions: Option<u16>,
+    /// Further tables that preparing it is to search for a [private source](Prepared::private_source).
+    #[serde(default)]
+    pub made_from: Sources,
     /// Whose share of the cluster it uses. A gateway's port takes this from the token.
     #[serde(skip)]
     pub user: User,
@@ -422,6 +433,7 @@ impl Run {
         Self {
             may_cut_saved: false,
             partitions: None,
+            made_from: Sources::new(),
             saved_key: None,
             is_for_a_batch: false,
             question: question.into(),

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use ring::rand::{SecureRandom, SystemRandom};
@@ -73,8 +73,16 @@ pub(crate) fn write_all(files: &[File]) -> Result<()> {
 fn write_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let (folder, draft) = (path.parent().unwrap_or(path), path.with_extension("draft"));
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    let mut file =
-        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    // Root must not write through a link that the folder's owner has left under that name.
+    let _ = fs::remove_file(&draft);
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+    // Whoever could read the old file must be able to read the new, or a server would keep its old secrets.
+    let replaced = fs::metadata(path).ok();
+    let (model, made) = (replaced.clone().map_or_else(|| folder.metadata(), Ok)?, file.metadata()?);
+    if model.uid() != made.uid() || (replaced.is_some() && model.gid() != made.gid()) {
+        fchown(&file, Some(model.uid()), Some(model.gid()))?;
+    }
+    replaced.iter().try_for_each(|old| file.set_permissions(old.permissions()))?;
     file.write_all(bytes)?;
     file.sync_all()?;
     fs::rename(draft, path)?;

@@ -66,8 +66,11 @@ pub fn retire_secrets(dir: &Path) -> Result<()> {
         let mut files = Vec::from_iter((authority == CLIENTS).then_some(for_clients));
         for holder in authority.holders {
             let chain = text_of(&holder.certificate(dir))?;
-            let own = chain.split_inclusive(END_OF_A_CERTIFICATE).next().unwrap_or_default();
-            files.push((holder.certificate(dir), own.into()));
+            // The rest of an operator's own chain is no voucher of the old authority, and is still needed.
+            if issuer_of(chain.as_bytes())? == issuer_of(&trusted)? {
+                let own = chain.split_inclusive(END_OF_A_CERTIFICATE).next().unwrap_or_default();
+                files.push((holder.certificate(dir), own.into()));
+            }
             files.push((holder.authority(dir), trusted.clone()));
         }
         write_all(&files)?;
@@ -75,8 +78,15 @@ pub fn retire_secrets(dir: &Path) -> Result<()> {
     write_all(&[(dir.join(TOKEN_KEY), token_keys[KEY_BYTES..].to_vec())])
 }
 
+/// The name of whoever signed the first certificate in `pem`.
+fn issuer_of(pem: &[u8]) -> Result<Vec<u8>> {
+    let first = CertificateDer::from_pem_slice(pem).map_err(Error::internal)?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&first).map_err(Error::internal)?;
+    Ok(certificate.issuer().as_raw().to_vec())
+}
+
 fn text_of(path: &Path) -> Result<String> {
-    let is_pem = |bytes: &[u8]| bytes.is_ascii() && bytes.starts_with(b"-----BEGIN");
+    let is_pem = |bytes: &[u8]| String::from_utf8_lossy(bytes).contains("-----BEGIN");
     read(path, is_pem).map(|bytes| String::from_utf8_lossy(&bytes).into_owned())
 }
 
@@ -87,7 +97,8 @@ fn hosts_in(dir: &Path) -> Result<Vec<String>> {
     let (_, certificate) = x509_parser::parse_x509_certificate(&own).map_err(Error::internal)?;
     let names = certificate.subject_alternative_name().map_err(Error::internal)?;
     let host = |name: &GeneralName<'_>| match *name {
-        GeneralName::DNSName(name) => Some(name.to_owned()),
+        // An operator's own certificate may have a wildcard, which is no host.
+        GeneralName::DNSName(name) if !name.contains('*') => Some(name.to_owned()),
         GeneralName::IPAddress(&[a, b, c, d]) => Some(IpAddr::from([a, b, c, d]).to_string()),
         GeneralName::IPAddress(bytes) => {
             Some(IpAddr::from(<[u8; 16]>::try_from(bytes).ok()?).to_string())

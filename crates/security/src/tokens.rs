@@ -12,7 +12,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -20,7 +20,7 @@ use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD as BASE64};
 use ring::{digest, hmac};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_protocol::{Live, Principal, Right, TokenId, check_user_name};
+use skyweave_protocol::{Live, Principal, Right, Standing, TokenId, check_user_name};
 
 use crate::create::random_bytes;
 use crate::layout::KEY_BYTES;
@@ -99,7 +99,7 @@ pub struct Tokens {
     /// The newest is first and signs, and any will do for a check.
     keys: Live<Vec<hmac::Key>>,
     passes: Live<PassKey>,
-    revoked: PathBuf,
+    revoked: Arc<Path>,
     check_holder: Arc<CheckHolder>,
 }
 
@@ -117,7 +117,7 @@ impl Tokens {
         Self {
             keys: keys.map(move |all| all.chunks(KEY_BYTES).rev().map(key).collect()),
             passes: seal_key.map(|key| PassKey::new(key)),
-            revoked,
+            revoked: revoked.into(),
             check_holder: Arc::new(|_| Ok(())),
         }
     }
@@ -129,17 +129,18 @@ impl Tokens {
     }
 
     /// A token that gives `user` these rights to every catalog, until it or that name is revoked.
-    /// It is the same each time, so a server can show it again.
+    /// It is the same each time, so a server can show it again. But new secrets give it a new id.
     pub fn issue(&self, user: &str, rights: &[Right]) -> Result<String> {
-        self.sign(&Principal::new(user, rights), None, "")
+        let salt = hmac::sign(&self.keys.get()[0], b"salt");
+        self.sign(&Principal::new(user, rights), None, &salt.as_ref()[..SALT_BYTES])
     }
 
     /// A new token for this `holder`, which is good for so long a `life` or else for ever.
     pub fn issue_to(&self, holder: &Principal, life: Option<Duration>) -> Result<String> {
-        self.sign(holder, life, &format!("/{}", BASE64.encode(random_bytes(SALT_BYTES)?)))
+        self.sign(holder, life, &random_bytes(SALT_BYTES)?)
     }
 
-    fn sign(&self, holder: &Principal, life: Option<Duration>, salt: &str) -> Result<String> {
+    fn sign(&self, holder: &Principal, life: Option<Duration>, salt: &[u8]) -> Result<String> {
         let Principal { user, rights, catalogs, .. } = holder;
         check_user_name(user)?;
         let is_odd = |name: &&String| {
@@ -165,7 +166,7 @@ impl Tokens {
         }
         let rights = Vec::from_iter(rights.iter().map(Right::to_string)).join(",");
         let expiry = life.map(|life| since_1970().saturating_add(life).as_secs().to_string());
-        let expiry = format!("{}{salt}", expiry.as_deref().unwrap_or(NEVER));
+        let expiry = format!("{}/{}", expiry.as_deref().unwrap_or(NEVER), BASE64.encode(salt));
         let mut claims = vec![&rights[..], user, &expiry];
         claims.extend(catalogs.iter().map(String::as_str));
         let signed = format!("{VERSION}.{}", BASE64.encode(claims.join(" ")));
@@ -201,6 +202,18 @@ impl Tokens {
 
     /// Whose `token` this is, if it is good for anything at all. It may be narrowed, so this grants no right.
     pub fn recognise(&self, token: Option<&str>) -> Result<Principal> {
+        let holder = self.judge(token)?;
+        let (tokens, token) = (self.clone(), token.map(String::from));
+        let standing = Standing::new(move || tokens.judge(token.as_deref()).map(drop));
+        Ok(Principal { standing, ..holder })
+    }
+
+    /// Whether one of the present keys has signed `token`, whatever has become of it since.
+    pub fn has_signed(&self, token: &str) -> bool {
+        self.keys.get().iter().any(|key| Self::verify(key, token).is_some())
+    }
+
+    fn judge(&self, token: Option<&str>) -> Result<Principal> {
         let token = token.filter(|token| !token.is_empty()).ok_or_else(|| {
             Error::Denied(format!("the token is missing; set SKYWEAVE_TOKEN, or {REMEDY}"))
         })?;
@@ -242,10 +255,9 @@ impl Tokens {
         };
         let (catalogs, takes_ownership) = (claims.map(String::from).collect(), version == VERSION);
         let is_known = takes_ownership || version == EARLIER_VERSION;
-        is_known.then_some((
-            Principal { user, rights, catalogs, takes_ownership, token: token_id(token) },
-            expiry,
-        ))
+        let (token, standing) = (token_id(token), Standing::default());
+        let holder = Principal { user, rights, catalogs, takes_ownership, token, standing };
+        is_known.then_some((holder, expiry))
     }
 
     fn is_revoked(&self, user: &str) -> Result<bool> {

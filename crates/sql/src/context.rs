@@ -1,7 +1,7 @@
 //! What a statement is planned and run with.
 
 use std::fmt;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use datafusion::execution::memory_pool::MemoryPool;
 use futures::stream::BoxStream;
@@ -29,6 +29,9 @@ pub trait Cluster: Send + Sync {
         task: Arc<Task>,
         uploads: Vec<Rows>,
     ) -> BoxStream<'static, Result<Reply>>;
+
+    /// Hears of the catalogs that a statement names or describes, whose readers may change while it runs.
+    fn note_sources(&self, _names: &[&str]) {}
 }
 
 /// What a statement's sorts, groups and joins may hold on the gateway.
@@ -51,8 +54,6 @@ pub struct Context {
     pub(crate) stop: CancellationToken,
     /// How much of each leaf is done.
     pub(crate) progress: watch::Sender<Vec<f64>>,
-    /// The first private table that planning has come across.
-    private_source: OnceLock<String>,
 }
 
 impl Context {
@@ -65,19 +66,7 @@ impl Context {
         stop: CancellationToken,
     ) -> Arc<Self> {
         let (uploads, progress) = (uploads.into_iter().map(Arc::new).collect(), Default::default());
-        let private_source = OnceLock::new();
-        Arc::new(Self { cluster, state, version, uploads, memory, stop, progress, private_source })
-    }
-
-    /// A table that the statements planned here name or describe, and that not everyone may read.
-    pub fn private_source(&self) -> Option<String> {
-        self.private_source.get().cloned()
-    }
-
-    pub(crate) fn note_sources<'a>(&self, names: impl IntoIterator<Item = &'a str>) {
-        if let Some(name) = self.state.catalogs.first_private(names, self.version) {
-            self.private_source.get_or_init(|| name);
-        }
+        Arc::new(Self { cluster, state, version, uploads, memory, stop, progress })
     }
 
     pub(crate) fn catalogs(&self) -> impl Iterator<Item = &Catalog> {

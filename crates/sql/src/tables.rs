@@ -78,7 +78,8 @@ impl<'a> Tables<'a> {
         }
     }
 
-    /// Every table's name and columns. An upload hides a catalog of the same name.
+    /// Every table's name and columns. An upload hides a catalog of the same name. One of TAP's own
+    /// tables does so in any case, or a user could make it mean theirs for everybody.
     pub(crate) fn all(&self) -> Vec<(&str, &SchemaRef)> {
         let uploads = self.context.uploads.iter().map(|upload| (&*upload.name, &upload.schema));
         let version = self.context.version;
@@ -86,6 +87,11 @@ impl<'a> Tables<'a> {
             .context
             .catalogs()
             .map(|of| (&**of.name_at(version), &of.layout_at(version).schema));
+        let of_tap = uploads.clone().map(|(name, _)| name);
+        let of_tap =
+            Vec::from_iter(of_tap.filter(|name| name.starts_with("TAP_") && name.contains('.')));
+        let catalogs =
+            catalogs.filter(|(name, _)| !of_tap.iter().any(|of| of.eq_ignore_ascii_case(name)));
         let mut all: Vec<_> = uploads.chain(catalogs).collect();
         all.sort_by_key(|(name, _)| *name);
         all.dedup_by_key(|(name, _)| *name);
@@ -94,9 +100,9 @@ impl<'a> Tables<'a> {
 
     fn table(&self, reference: &TableReference) -> Result<Arc<dyn TableProvider>> {
         let listed = || {
-            let all = self.all();
-            self.context.note_sources(all.iter().map(|(name, _)| *name));
-            all
+            let catalogs = self.context.catalogs().map(|of| &**of.name_at(self.context.version));
+            self.context.cluster.note_sources(&Vec::from_iter(catalogs));
+            self.all()
         };
         match &*reference.to_string().to_lowercase() {
             "information_schema.tables" => {
@@ -115,7 +121,7 @@ impl<'a> Tables<'a> {
                 match self.context.uploads.iter().find(|upload| upload.name == name) {
                     Some(upload) => Ok(Arc::new(UploadTable(upload.clone()))),
                     None => {
-                        self.context.note_sources([&*name]);
+                        self.context.cluster.note_sources(&[&name]);
                         Ok(Arc::new(Scan::of_catalog(self.context, &name).map_err(carry)?))
                     }
                 }

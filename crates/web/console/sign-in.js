@@ -1,7 +1,7 @@
 // Who is signed in, and what ends that. Nothing of a sign-in is left for the browser's next user.
 //
 // A page in the tab's history has its own copy of what it showed, and perhaps of the tab's storage. It
-// cannot learn of a sign-out at another gateway. So no sign-in ever comes back out of the history.
+// cannot learn of a sign-out at another gateway. So a sign-in outlasts a reload of its page, and nothing else.
 
 const [TOKEN, ROUND, REASON] = ["token", "sign-in", "signed out"];
 
@@ -47,8 +47,8 @@ export function takeReason() {
 }
 
 // This runs before any panel has read the tab's storage.
-const isFromHistory = () => performance.getEntriesByType("navigation")[0]?.type === "back_forward";
-if (isHeld() && (isFromHistory() || token.hasEnded())) sessionStorage.clear();
+const isReloaded = () => performance.getEntriesByType("navigation")[0]?.type === "reload";
+if (isHeld() && (!isReloaded() || token.hasEnded())) sessionStorage.clear();
 
 // A page that the browser keeps whole is emptied as it is left, and loaded anew if it is shown again.
 addEventListener("pagehide", ({ persisted }) => persisted && document.body.replaceChildren());

@@ -11,7 +11,7 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_gateway::{Gateway, Guarded};
-use skyweave_ledger::Layout;
+use skyweave_ledger::{Layout, Sources};
 use skyweave_protocol::{Prepared, Rows, Run, Service, User, Want};
 use skyweave_query::Question;
 use skyweave_security::{Place, Principal, Right, token_in};
@@ -59,13 +59,22 @@ impl Caller {
 
     /// The same, for a [run](Self::run) that has other options.
     pub(crate) async fn answer(&self, run: Run, uploads: Vec<Rows>) -> Result<Answer> {
+        Ok(self.answer_with_sources(run, uploads).await?.0)
+    }
+
+    /// The same, with the tables that it reads.
+    pub(crate) async fn answer_with_sources(
+        &self,
+        run: Run,
+        uploads: Vec<Rows>,
+    ) -> Result<(Answer, Sources)> {
         let headings = uploads.iter().map(|rows| rows.heading.clone()).collect();
-        let Prepared { schema, version, .. } =
+        let Prepared { schema, version, sources, .. } =
             self.gateway().prepare(run.clone(), headings).await?;
         let replies =
             self.gateway().run(Run { question: run.question.pinned(version), ..run }, uploads);
         let batches = replies.await?.map_ok(|reply| stream::iter(reply.batches).map(Ok));
-        Ok(Answer { schema, batches: batches.try_flatten().boxed() })
+        Ok((Answer { schema, batches: batches.try_flatten().boxed() }, sources))
     }
 
     /// Opens a table that this user has sent.

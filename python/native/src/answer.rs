@@ -25,8 +25,13 @@ impl Answer {
         Self(self.0.clone().made_from(&other.0))
     }
 
-    fn check_stays_private_as(&self, name: &str) -> PyResult<()> {
-        self.0.check_stays_private_as(name).map_err(crate::call::raise)
+    fn check_stays_private_as(
+        &self,
+        python: Python<'_>,
+        name: &str,
+        waiter: Waiter,
+    ) -> PyResult<()> {
+        waiter.wait(python, || self.0.check_stays_private_as(name, &mut waiter.call()))
     }
 
     fn schema<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyAny>> {

@@ -57,7 +57,14 @@ fn to_line(catalog: &CatalogSummary) -> [String; 6] {
     } else {
         format!("{:.2}%", margin_percent(catalog))
     };
-    [catalog.name.clone(), rows, batches, cells, margins, catalog.layout.column_names()]
+    [
+        catalog.name.clone(),
+        rows,
+        batches,
+        cells,
+        margins,
+        terminal::inert(&catalog.layout.column_names()),
+    ]
 }
 
 fn to_json(catalog: &CatalogSummary) -> Value {

@@ -100,14 +100,12 @@ impl Follow {
 
 fn to_line(BatchSummary { key, version, rows, retracted, time }: &BatchSummary) -> [String; 5] {
     let retracted = retracted.map_or("-".into(), |version| format!("at {version}"));
-    // A key is any text, and must not be able to forge a line or to steer a terminal.
-    let shown = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.into() };
     [
         version.to_string(),
         HumanCount(*rows).to_string(),
         retracted,
         time.map_or("-".into(), |time| time.to_string()),
-        key.chars().map(shown).collect(),
+        terminal::inert(key),
     ]
 }
 

@@ -53,7 +53,7 @@ fn to_json(query: &Running) -> Value {
 
 fn to_line(Running { id, user, question, age, progress, rows }: Running) -> [String; 6] {
     let (age, done) = (format!("{}s", age.as_secs()), format!("{:.0}%", 100.0 * progress));
-    [id, user.to_string(), age, done, HumanCount(rows).to_string(), question]
+    [id, user.to_string(), age, done, HumanCount(rows).to_string(), terminal::inert(&question)]
 }
 
 fn print_line([id, user, age, done, rows, question]: [String; 6]) -> Result<()> {

@@ -120,7 +120,11 @@ fn revoke(named: &str, store: &StoreOptions) -> Result<()> {
     if store.cluster().is_none() {
         return Err(invalid!("a token is revoked through its server; give that one's --url"));
     }
-    store.open()?.revoke(id, store.watch().call())?;
+    let (sky, call) = (store.open()?, store.watch().call());
+    match token_id(named) {
+        Some(_) => sky.revoke_whole((id, named), call)?,
+        None => sky.revoke(id, call)?,
+    };
     terminal::note(format_args!("revoked the token {id}"));
     Ok(())
 }

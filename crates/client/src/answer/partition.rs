@@ -89,7 +89,7 @@ impl Answer {
             key_of_whole: saved_key,
             held,
             count_may_vary: false,
-            private_source: None,
+            provenance: Default::default(),
         })
     }
 }

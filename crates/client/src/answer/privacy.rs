@@ -3,27 +3,55 @@
 //! This guards against a slip, and not against a reader, who can send the rows back as their own. It is
 //! the client's check because a gateway sees only an upload when an answer that has been read is saved.
 
-use skyweave_error::{Error, Result};
-use skyweave_ledger::split_name;
+use skyweave_error::Result;
+use skyweave_ledger::{Sources, check_stays_private, split_name};
+use skyweave_protocol::{Run, Want};
+use skyweave_query::Statement;
 
 use super::Answer;
+use crate::{Call, Sky};
+
+/// The tables that an answer is made from.
+#[derive(Clone, Default)]
+pub(super) struct Provenance {
+    /// One that not everyone could read when the answer was asked for.
+    private_source: Option<String>,
+    /// All of them, with the connection that each was read through.
+    sources: Vec<(Sky, Sources)>,
+}
+
+impl Provenance {
+    pub(super) fn new(sky: &Sky, private_source: Option<String>, sources: Sources) -> Self {
+        let sources = Vec::from_iter((!sources.is_empty()).then(|| (sky.clone(), sources)));
+        Self { private_source, sources }
+    }
+}
 
 impl Answer {
     /// The same, for an answer to which the rows of `other` were sent as a table.
     #[must_use]
-    pub fn made_from(self, other: &Self) -> Self {
-        let private_source = self.private_source.or_else(|| other.private_source.clone());
-        Self { private_source, ..self }
+    pub fn made_from(mut self, other: &Self) -> Self {
+        let Provenance { private_source, sources } = other.provenance.clone();
+        self.provenance.private_source = self.provenance.private_source.or(private_source);
+        self.provenance.sources.extend(sources);
+        self
     }
 
-    /// Succeeds unless storing its rows as `name` would let everyone read those of a private table.
-    pub fn check_stays_private_as(&self, name: &str) -> Result<()> {
-        match (&self.private_source, split_name(name)) {
-            (Some(source), (None, _)) => Err(Error::Denied(format!(
-                "this result is made from the private table '{source}', and everyone could read '{name}'; \
-                 put it in your own space, as 'YOUR_USER~{name}', and share that if you mean to"
-            ))),
-            _ => Ok(()),
+    /// Succeeds unless storing its rows as `name` would let everyone read those of a table that
+    /// was private when they were asked for, or is now.
+    pub fn check_stays_private_as(&self, name: &str, call: &mut Call) -> Result<()> {
+        check_stays_private(self.provenance.private_source.as_deref(), name)?;
+        for (sky, sources) in
+            self.provenance.sources.iter().filter(|_| split_name(name).0.is_none())
+        {
+            let run = Run {
+                made_from: sources.clone(),
+                ..Run::new(Statement::new("SELECT 1"), Want::Rows)
+            };
+            let prepared =
+                sky.ask(call, |gateway| gateway.far.clone().prepare(run.clone(), Vec::new()))?;
+            check_stays_private(prepared.private_source.as_deref(), name)?;
         }
+        Ok(())
     }
 }

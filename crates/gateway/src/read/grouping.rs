@@ -46,8 +46,8 @@ impl Reader {
         grouping: Grouping,
         ticket: Arc<Ticket>,
     ) -> Result<Prepared> {
-        let Grouper { pinned: (state, version), schema, names, .. } =
-            self.grouper(grouping, ticket).await?;
+        let Grouper { pinned: (state, version), schema, .. } =
+            self.grouper(grouping, ticket.clone()).await?;
         let (origin, digest) = (state.origin_at(version), Some(state.digest_at(version)?));
         Ok(Prepared {
             version,
@@ -59,7 +59,8 @@ impl Reader {
             cuts: Vec::new(),
             may_vary: false,
             count_may_vary: false,
-            private_source: state.catalogs.first_private(names.iter().map(|of| &**of), version),
+            private_source: None,
+            sources: ticket.sources(),
         })
     }
 
@@ -121,6 +122,7 @@ impl Reader {
         let grouping = grouping.checked()?;
         let (state, version) = self.pin(grouping.at).await?;
         let state = state.seen_by(ticket.principal.as_ref());
+        ticket.note_sources(grouping.catalogs.iter().map(|name| &**name), version);
         let (mut layouts, mut snapshots) = (Vec::new(), Vec::new());
         let mut chains = Chains::default();
         for (number, name) in grouping.catalogs.iter().enumerate() {

@@ -50,7 +50,6 @@ impl Reader {
         ticket: &Ticket,
     ) -> Result<Prepared> {
         let (state, version) = self.pin_query(&mut query, ticket).await?;
-        let private_source = state.catalogs.first_private(query.catalogs(), version);
         let mut headings = uploads.to_vec();
         if run.may_cut_saved {
             take_as_uploads(&mut query, &mut headings, (&state, version))?;
@@ -78,7 +77,8 @@ impl Reader {
             digest: Some(state.digest_at(version)?),
             may_vary: false,
             count_may_vary: false,
-            private_source,
+            private_source: None,
+            sources: ticket.sources(),
             schema: task.schema().clone(),
             upload_columns: uploads.iter().enumerate().map(columns).collect(),
             upload_regions: Vec::new(),
@@ -252,6 +252,7 @@ impl Reader {
     async fn pin_query(&self, query: &mut Query, ticket: &Ticket) -> Result<(State, Version)> {
         let (state, version) = self.pin(query.at).await?;
         let state = state.seen_by(ticket.principal.as_ref());
+        ticket.note_sources(query.catalogs(), version);
         let Some(key) = &query.batch else { return Ok((state, version)) };
         let Source::Catalog(name) = &query.left else {
             return Err(invalid!("a table has no batches; name a catalog, or leave the batch out"));

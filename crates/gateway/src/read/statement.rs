@@ -53,6 +53,10 @@ impl Cluster for Leaves {
         super::query::layouts(query, &intakes, &self.pinned.0, self.pinned.1)
     }
 
+    fn note_sources(&self, names: &[&str]) {
+        self.ticket.note_sources(names.iter().copied(), self.pinned.1);
+    }
+
     fn hold_for_planning(&self, bytes: usize) -> Result<Charge> {
         // An embedded store refuses nothing for being busy.
         Ok(Box::new(self.threads.as_ref().map(|_| self.ticket.hold_plan(bytes)).transpose()?))
@@ -83,13 +87,13 @@ impl Reader {
             heading.schema.fields().iter().map(|field| field.name().clone()).collect()
         };
         let empty = empty_uploads(&statement, uploads.iter())?;
-        let leaves = self.leaves(&statement, Want::Rows, Vec::new(), ticket).await?;
+        let leaves = self.leaves(&statement, Want::Rows, Vec::new(), ticket.clone()).await?;
         let (state, version) = leaves.pinned.clone();
         let context = leaves.clone().context(empty, CancellationToken::new());
         let planner = leaves.clone();
         let roles = Vec::from_iter(uploads.iter().map(|heading| heading.names.clone()));
         let plan = async move {
-            let planned = planner.plan(&statement, context.clone(), Want::Rows).await?;
+            let planned = planner.plan(&statement, context, Want::Rows).await?;
             let regions =
                 Vec::from_iter(statement.uploads.iter().zip(roles).map(|(name, roles)| {
                     planned.regions_read_of(name, [roles.ra.as_deref()?, roles.dec.as_deref()?])
@@ -98,9 +102,9 @@ impl Reader {
             let may_be_striped = planned.check_may_be_partial(&[]).is_ok();
             let striped = planned.only_task().ok().flatten().filter(|_| may_be_striped);
             let variation = (planned.may_vary(), planned.count_may_vary());
-            Ok((planned.schema().clone(), striped, variation, context.private_source(), regions))
+            Ok((planned.schema().clone(), striped, variation, regions))
         };
-        let (schema, striped, (may_vary, count_may_vary), private_source, upload_regions) =
+        let (schema, striped, (may_vary, count_may_vary), upload_regions) =
             leaves.aside(plan).await?;
         let cuts = striped
             .filter(|_| uploads.is_empty())
@@ -118,7 +122,8 @@ impl Reader {
             digest,
             may_vary,
             count_may_vary,
-            private_source,
+            private_source: None,
+            sources: ticket.sources(),
         })
     }
 

@@ -10,8 +10,8 @@ use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, Subject, invalid};
 use skyweave_ledger::{
-    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Space, State, Time,
-    Use, Version, split_name, without_suggestions,
+    CallOutcome, Change, EVERYONE, Mark, Match, Position, Principal, Right, Sources, Space, State,
+    Time, Use, Version, split_name, without_suggestions,
 };
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Entrance, Handover, Heading, Health, Ingest,
@@ -104,11 +104,28 @@ impl Guarded {
         self.gateway.density(catalog).await.map_err(|error| self.discreet(error))
     }
 
+    /// Succeeds if the caller may still read an answer that was made from these `sources`.
+    pub async fn check_still_shown(&self, sources: &Sources) -> Result<()> {
+        if sources.is_empty() {
+            return Ok(());
+        }
+        self.gateway.view.latest().await?.catalogs.check_still_shown(&self.who, sources)
+    }
+
+    /// Whether the caller may see every table.
+    pub fn is_operator(&self) -> bool {
+        self.who.has(Right::Admin)
+    }
+
     /// The port has checked the token, but a gateway that has only just started knew of no revoked ones.
+    /// Nor does a served store follow what other processes write to its ledger.
     pub async fn check_token_again(&self) -> Result<()> {
         let view = &self.gateway.view;
         if self.who.token.is_some() && !(view.is_enrolled() || view.roster.has_followed()) {
             Box::pin(view.roster.latest()).await?;
+        } else if self.who.token.is_some() && view.is_embedded() {
+            // If the ledger cannot be read, nothing stored can be shown, but the metrics still can.
+            drop(Box::pin(view.roster.latest()).await);
         }
         self.gateway.check_token(&self.who)
     }
@@ -146,7 +163,7 @@ impl Guarded {
             }
             _ => {}
         }
-        self.gateway.view.latest().await?.check_use(who, name, wanted)
+        self.unless_revoked(self.gateway.view.latest().await?)?.check_use(who, name, wanted)
     }
 
     async fn check_batch(&self, catalog: &str, matches: &[Match]) -> Result<()> {
@@ -213,7 +230,7 @@ impl Guarded {
                 return self.who.require(Right::Admin);
             }
         };
-        let state = self.gateway.view.latest().await?;
+        let state = self.unless_revoked(self.gateway.view.latest().await?)?;
         for (name, wanted) in uses {
             state.check_use(&self.who, name, wanted)?;
         }
@@ -332,7 +349,8 @@ impl Guarded {
             let Some(batch) = batches.try_next().await? else { return Ok(None) };
             let sent = sent + batch_bytes(&batch) as u64;
             if is_far_too_much(sent, &space) {
-                space = gateway.view.latest().await?.catalogs.space(&space.user);
+                let latest = gateway.view.latest().await?.catalogs.space(&space.user);
+                space = Space { is_for_a_guest: space.is_for_a_guest, ..latest };
             }
             if is_far_too_much(sent, &space) {
                 space.check_room(sent)?;
@@ -425,7 +443,7 @@ impl Service for Guarded {
             let latest = self.latest_for(matches).await?;
             matches.retain(|table| self.may_read(latest.as_ref(), &table.wanted.catalog, *version));
         }
-        Ok(found)
+        self.unless_revoked(found)
     }
 
     async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
@@ -475,7 +493,7 @@ impl Service for Guarded {
                 Arc::make_mut(ownership).grants.retain(|to, _| to == user || to == EVERYONE);
             }
         }
-        Ok(all)
+        self.unless_revoked(all)
     }
 
     async fn space(self: Arc<Self>, user: Option<String>) -> Result<Space> {
@@ -529,7 +547,10 @@ impl Service for Guarded {
         self: Arc<Self>,
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
-        self.once_checked(Right::Admin).await?.back_up(wanted).await
+        let mut shipment = self.once_checked(Right::Admin).await?.back_up(wanted).await?;
+        let standing = self.who.standing.clone();
+        shipment.segments = shipment.segments.map(move |rows| standing.check().and(rows)).boxed();
+        self.unless_revoked(shipment)
     }
 
     async fn has_had(self: Arc<Self>, mark: Mark) -> Result<bool> {
@@ -578,8 +599,14 @@ impl Service for Guarded {
     }
 
     async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared> {
+        let mut sources = run.made_from.clone();
         let prepared = self.gateway.clone().prepare(self.own(run).await?, uploads);
-        prepared.await.map_err(|error| self.discreet(error))
+        let prepared = prepared.await.map_err(|error| self.discreet(error))?;
+        sources.extend(prepared.sources.iter().cloned());
+        // Preparing has just brought what is known up to date.
+        let private_source =
+            self.gateway.view.roster.ledger.known().catalogs.first_private_of(&sources);
+        self.unless_revoked(Prepared { private_source, ..prepared })
     }
 
     async fn run(

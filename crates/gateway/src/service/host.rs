@@ -16,7 +16,7 @@ pub trait Host: Send + Sync {
     /// Does the upkeep that is due, for nothing runs in the background.
     async fn before_batch(&self, ingest: &Ingest);
 
-    /// Closes the store to the machine's other users.
+    /// Closes the store to the machine's other users, unless that has been done before.
     async fn close_to_others(&self) -> Result<()>;
 
     /// How the store is. The `gateway` can [say](Gateway::assess) only what its node has checked.
@@ -42,23 +42,11 @@ impl Gateway {
         self.host.get_or_init(|| Box::new(host));
     }
 
-    /// Closes an embedded store before it gets its first private table. Its owner may open it again.
+    /// Closes an embedded store before private rows go into it, unless its owner has opened it again.
     pub(super) async fn make_fit_for(&self, name: &str) -> Result<()> {
-        let is_private = |name: &str| split_name(name).0.is_some();
-        match self.host.get().filter(|_| is_private(name)) {
-            Some(host)
-                if !self
-                    .view
-                    .roster
-                    .ledger
-                    .known()
-                    .catalogs
-                    .kept()
-                    .any(|of| is_private(&of.name)) =>
-            {
-                host.close_to_others().await
-            }
-            _ => Ok(()),
+        match self.host.get().filter(|_| split_name(name).0.is_some()) {
+            Some(host) => host.close_to_others().await,
+            None => Ok(()),
         }
     }
 

@@ -9,6 +9,7 @@ mod overview;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
+use futures::StreamExt;
 use futures::stream::BoxStream;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{
@@ -340,7 +341,13 @@ impl Service for Gateway {
             let (answer, place) = self.reader.plan(run, uploads, ticket.clone(), place).await?;
             Ok(match save {
                 Some(save) => (self.writer.save(save, answer, ticket.clone()).await?, place),
-                None => (answer.replies(), place),
+                None => {
+                    let (gateway, ticket) = (self.clone(), ticket.clone());
+                    let if_allowed = move |reply: Result<Reply>| {
+                        ticket.check_rights(&gateway.view.roster.ledger.known().catalogs).and(reply)
+                    };
+                    (answer.replies().map(if_allowed).boxed(), place)
+                }
             })
         };
         let (replies, place) = ticket.guard(begin).await?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Catalogs, Sources, Version};
 use skyweave_protocol::{Reply, Run, Running, User};
 use skyweave_runtime::turns::Asker;
 use skyweave_store::{Charge, Quota, fresh_id};
@@ -43,6 +44,7 @@ struct State {
     fate: Fate,
     rows: u64,
     progress: f64,
+    sources: Sources,
 }
 
 #[derive(Default)]
@@ -107,6 +109,32 @@ impl Ticket {
             job: u64::from_str_radix(&self.id, 16).unwrap_or_default(),
             ..Asker::default()
         }
+    }
+
+    /// Notes that the run reads what had these `names` at `version`. Without a token, all may be read.
+    pub(crate) fn note_sources<'a>(
+        &self,
+        names: impl IntoIterator<Item = &'a str>,
+        version: Version,
+    ) {
+        if self.principal.is_some() {
+            self.state
+                .lock()
+                .sources
+                .extend(names.into_iter().map(|name| (name.to_owned(), version)));
+        }
+    }
+
+    /// The tables that it reads.
+    pub(crate) fn sources(&self) -> Sources {
+        self.state.lock().sources.clone()
+    }
+
+    /// Succeeds if its token is still good, and these `catalogs` still show it all that it reads.
+    pub(crate) fn check_rights(&self, catalogs: &Catalogs) -> Result<()> {
+        let Some(who) = &self.principal else { return Ok(()) };
+        who.standing.check()?;
+        catalogs.check_still_shown(who, &self.state.lock().sources)
     }
 
     /// A window for one stream of pieces, each of which may be as large as `piece_bytes`.

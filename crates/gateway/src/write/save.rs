@@ -15,6 +15,7 @@ use skyweave_batch::{conform, saved_layout};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Commit, Fingerprint, Layout, Outcome, Segment, Staged, State, Target, Version,
+    check_stays_private,
 };
 use skyweave_protocol::{Reply, Save};
 use skyweave_sky::Cell;
@@ -109,6 +110,10 @@ impl Writer {
         let commit = Commit { key, as_of, fingerprint, author, call, ..Commit::default() };
         let target = Target::Like(layout.clone());
         let entry = entry_of(staging, (&save.name, &target), Staged::Cells(segments), vec![commit]);
+        // Its sources may have been unshared while the rows were stored.
+        let catalogs = self.view.latest().await?.into_state().catalogs;
+        ticket.check_rights(&catalogs)?;
+        check_stays_private(catalogs.first_private_of(&ticket.sources()).as_deref(), &save.name)?;
         ticket.shield()?;
         match self.publish(staging, entry).await {
             Ok((Outcome { version, .. }, _)) => {

@@ -360,3 +360,16 @@ fn only_loopback_may_be_unencrypted() {
         check_exposure(listen.parse().unwrap(), true).unwrap();
     }
 }
+
+#[test]
+fn an_operators_own_chain_outlasts_a_rotation_that_it_is_put_back_after() {
+    let dir = Cluster::new().dir;
+    let certificate = |name: &str| rcgen::generate_simple_self_signed([name.into()]).unwrap().cert;
+    let chain = certificate("*.example.org").pem() + &certificate("intermediate").pem();
+    let file = dir.path().join("gateway/to-clients.pem");
+    fs::write(&file, &chain).unwrap();
+    rotate_secrets(dir.path(), &[]).unwrap();
+    fs::write(&file, &chain).unwrap();
+    retire_secrets(dir.path()).unwrap();
+    assert_eq!(fs::read_to_string(file).unwrap(), chain);
+}

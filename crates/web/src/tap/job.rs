@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::Sources;
 use skyweave_protocol::User;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -27,6 +28,8 @@ const QUEUE_PAUSE: Duration = Duration::from_secs(3);
 pub(super) struct Job {
     pub(super) id: String,
     pub(super) owner: User,
+    /// Whether an admin token made it. Its user's other tokens see less, and so must not see this.
+    is_operators: bool,
     pub(super) created: SystemTime,
     /// Whoever waits for another phase watches this.
     pub(super) state: watch::Sender<State>,
@@ -59,6 +62,8 @@ pub(super) enum Phase {
 pub(super) struct Document {
     pub(super) content_type: &'static str,
     pub(super) bytes: Bytes,
+    /// It is given out only while its reader may still see these.
+    pub(super) sources: Arc<Sources>,
 }
 
 impl Phase {
@@ -84,8 +89,9 @@ impl Phase {
 }
 
 impl Job {
-    pub(super) fn new(owner: User, place: Holding<User>, memory: Arc<Stock<User>>) -> Self {
-        let created = now();
+    pub(super) fn new(caller: &Caller, place: Holding<User>, memory: Arc<Stock<User>>) -> Self {
+        let (owner, is_operators, created) =
+            (caller.user.clone(), caller.guarded.is_operator(), now());
         let state = watch::Sender::new(State {
             phase: Phase::Pending,
             parameters: Parameters::default(),
@@ -97,7 +103,11 @@ impl Job {
             parameters_memory: memory.open(owner.clone()),
         });
         let id = uuid::Uuid::new_v4().simple().to_string();
-        Self { id, owner, created, state, memory, _place: place }
+        Self { id, owner, is_operators, created, state, memory, _place: place }
+    }
+
+    pub(super) fn is_shown_to(&self, caller: &Caller) -> bool {
+        self.owner == caller.user && (!self.is_operators || caller.guarded.is_operator())
     }
 
     pub(super) fn set_parameters(&self, given: Parameters) -> Result<()> {
@@ -189,7 +199,7 @@ impl Job {
 
     async fn answer(&self, parameters: &Parameters, caller: &Caller) -> Result<Document> {
         let query = Query::new(parameters, caller)?;
-        let answer = loop {
+        let (answer, sources) = loop {
             match query.ask(caller).await {
                 Err(error) if error.is_overload() => self.go_on(Phase::Queued),
                 answer => break answer?,
@@ -211,7 +221,8 @@ impl Job {
             bytes.extend(chunk);
         }
         bytes.shrink_to_fit();
-        Ok(Document { content_type, bytes: counted(bytes.into(), Arc::new(memory)) })
+        let bytes = counted(bytes.into(), Arc::new(memory));
+        Ok(Document { content_type, bytes, sources: sources.into() })
     }
 }
 

@@ -9,8 +9,8 @@ use skyweave_error::{Error, Result};
 use skyweave_protocol::User;
 
 use super::job::{Job, now};
-use crate::Parameters;
 use crate::stock::{Holding, Stock};
+use crate::{Caller, Parameters};
 
 /// One user gets half of these at most, and half of the memory for parameters and results.
 const MOST_JOBS: usize = 512;
@@ -38,22 +38,23 @@ impl Jobs {
         jobs
     }
 
-    pub(super) fn create(&self, owner: &User, parameters: Parameters) -> Result<Arc<Job>> {
+    pub(super) fn create(&self, caller: &Caller, parameters: Parameters) -> Result<Arc<Job>> {
+        let owner = &caller.user;
         let mut place = self.places.open(owner.clone());
         if !place.try_take(1) {
             return Err(Error::overloaded(format!(
                 "user {owner} has their share of this gateway's jobs; delete some"
             )));
         }
-        let job = Arc::new(Job::new(owner.clone(), place, self.memory.clone()));
+        let job = Arc::new(Job::new(caller, place, self.memory.clone()));
         job.set_parameters(parameters)?;
         self.by_id.lock().insert(job.id.clone(), job.clone());
         Ok(job)
     }
 
     /// Another user's job is not there, just as one that never was.
-    pub(super) fn find(&self, owner: &User, id: &str) -> Result<Arc<Job>> {
-        self.of(owner).into_iter().find(|job| job.id == id).ok_or_else(|| {
+    pub(super) fn find(&self, caller: &Caller, id: &str) -> Result<Arc<Job>> {
+        self.of(caller).into_iter().find(|job| job.id == id).ok_or_else(|| {
             Error::NotFound(
                 "you have no such job here: it has expired, or its gateway is another or has restarted; submit it again".into(),
             )
@@ -66,10 +67,10 @@ impl Jobs {
     }
 
     /// Newest first.
-    pub(super) fn of(&self, owner: &User) -> Vec<Arc<Job>> {
+    pub(super) fn of(&self, caller: &Caller) -> Vec<Arc<Job>> {
         self.sweep();
         let mut jobs: Vec<_> =
-            self.by_id.lock().values().filter(|job| job.owner == *owner).cloned().collect();
+            self.by_id.lock().values().filter(|job| job.is_shown_to(caller)).cloned().collect();
         jobs.sort_by_key(|job| std::cmp::Reverse(job.created));
         jobs
     }

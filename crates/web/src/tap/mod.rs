@@ -49,7 +49,7 @@ async fn answer(caller: Caller, request: Request) -> Response {
     let is_heedless = HEEDLESS_CLIENTS.iter().any(|name| client.contains(name));
     let response = async {
         let query = Query::new(&Parameters::read(request).await?, &caller)?;
-        let answer = query.ask(&caller).await?;
+        let (answer, _) = query.ask(&caller).await?;
         let mut encoder = query.format.encoder(&answer.schema, &caller)?;
         if is_heedless {
             encoder = Box::new(BreakingOff(encoder));

@@ -2,7 +2,8 @@
 
 use skyweave_error::{Result, invalid};
 use skyweave_formats::votable::Serialization;
-use skyweave_protocol::{Heading, Rows};
+use skyweave_ledger::Sources;
+use skyweave_protocol::{Heading, Rows, Want};
 use skyweave_query::{Language, Statement};
 
 use super::identifiers::is_plain;
@@ -19,6 +20,8 @@ pub(super) struct Query {
     adql: String,
     /// Each table's full name, and its file.
     uploads: Vec<(String, File)>,
+    /// The tables behind those uploads that are the results of jobs.
+    made_from: Sources,
     pub(super) format: Output,
     pub(super) most_rows: u64,
 }
@@ -37,22 +40,23 @@ impl Query {
         if uploads.len() > MOST_UPLOADS {
             return Err(invalid!("there are over {MOST_UPLOADS} uploads; send fewer"));
         }
+        let (adql, mut made_from) = (parameters.require("QUERY")?, Sources::new());
+        let find = |pair| find_upload(pair, parameters, caller, &mut made_from);
         Ok(Self {
-            adql: parameters.require("QUERY")?,
-            uploads: uploads
-                .iter()
-                .map(|pair| find_upload(pair, parameters, caller))
-                .collect::<Result<_>>()?,
+            adql,
+            uploads: uploads.into_iter().map(find).collect::<Result<_>>()?,
+            made_from,
             format: format(parameters)?,
             most_rows: parameters.get("MAXREC")?.unwrap_or(u64::MAX),
         })
     }
 
-    pub(super) async fn ask(&self, caller: &Caller) -> Result<Answer> {
+    pub(super) async fn ask(&self, caller: &Caller) -> Result<(Answer, Sources)> {
         let rows = |schema, batches| Rows {
             heading: Heading { schema, names: Default::default() },
             batches,
         };
+        caller.guarded.check_still_shown(&self.made_from).await?;
         let mut tables = Vec::new();
         for (name, file) in &self.uploads {
             let table = caller.upload(name, file.clone()).await?;
@@ -66,7 +70,10 @@ impl Query {
         }
         let (uploads, rows) = tables.into_iter().unzip();
         let statement = Statement::new(&self.adql);
-        caller.ask(Statement { uploads, language: Language::Adql, ..statement }, rows).await
+        let statement = Statement { uploads, language: Language::Adql, ..statement };
+        let (answer, sources) =
+            caller.answer_with_sources(caller.run(statement, Want::Rows), rows).await?;
+        Ok((answer, &sources | &self.made_from))
     }
 }
 
@@ -96,7 +103,12 @@ fn format(parameters: &Parameters) -> Result<Output> {
 }
 
 /// Reads `name,param:part`, or `name,` and the address of a job's result, which is looked up here.
-fn find_upload(pair: &str, parameters: &Parameters, caller: &Caller) -> Result<(String, File)> {
+fn find_upload(
+    pair: &str,
+    parameters: &Parameters,
+    caller: &Caller,
+    made_from: &mut Sources,
+) -> Result<(String, File)> {
     let Some((name, address)) = pair.trim().split_once(',').filter(|(name, _)| is_plain(name))
     else {
         return Err(invalid!(
@@ -109,7 +121,8 @@ fn find_upload(pair: &str, parameters: &Parameters, caller: &Caller) -> Result<(
         let missing = || invalid!("the request has no file called '{part:.80}'; attach the table");
         parameters.file(part)?.ok_or_else(missing)?.into()
     } else if let Some((_, id)) = job {
-        let result = caller.site.jobs.find(&caller.user, id)?.result()?;
+        let result = caller.site.jobs.find(caller, id)?.result()?;
+        made_from.extend(result.sources.iter().cloned());
         let delimiter = match result.content_type.split(';').next().unwrap_or_default().parse() {
             Ok(Format::Separated(delimiter)) => Some(delimiter),
             Ok(Format::VoTable | Format::Tap(_)) => None,

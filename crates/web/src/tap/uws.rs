@@ -48,8 +48,8 @@ impl FromRequestParts<()> for Page {
         }
         let path = Path::<Named>::from_request_parts(request, &()).await;
         let Named { id, part } = path.map_err(|cause| invalid!("{cause}; check the address"))?.0;
-        let Caller { user, site, .. } = Caller::of(&request.extensions)?;
-        let job = site.jobs.find(&user, &id)?;
+        let caller = Caller::of(&request.extensions)?;
+        let job = caller.site.jobs.find(&caller, &id)?;
         let list_url = list_url(&BaseUrl::from_request_parts(request, &()).await?);
         Ok(Self { job, part: part.unwrap_or_default(), url: format!("{list_url}/{id}"), list_url })
     }
@@ -61,8 +61,7 @@ fn list_url(BaseUrl(base): &BaseUrl) -> String {
 
 async fn list(caller: Caller, base: BaseUrl, parameters: Parameters) -> Result<Response, Refusal> {
     // Strangers all count as one user, so only a job's address keeps it from the others.
-    let mut jobs =
-        if caller.is_anonymous() { Vec::new() } else { caller.site.jobs.of(&caller.user) };
+    let mut jobs = if caller.is_anonymous() { Vec::new() } else { caller.site.jobs.of(&caller) };
     let (after, phases) = (time(&parameters, "AFTER")?, Vec::from_iter(parameters.all("PHASE")));
     jobs.retain(|job| after.is_none_or(|after| job.created > after));
     jobs.retain(|job| phases.is_empty() || phases.contains(&job.state.borrow().phase.name()));
@@ -76,7 +75,7 @@ async fn create(
     parameters: Parameters,
 ) -> Result<Redirect, Refusal> {
     let jobs = caller.site.jobs.clone();
-    let job = jobs.create(&caller.user, parameters.clone())?;
+    let job = jobs.create(&caller, parameters.clone())?;
     control(&job, &parameters, caller).inspect_err(|_| jobs.destroy(&job))?;
     Ok(Redirect::to(&format!("{}/{}", list_url(&base), job.id)))
 }
@@ -118,7 +117,7 @@ fn control(job: &Arc<Job>, parameters: &Parameters, caller: Caller) -> Result<()
     Ok(())
 }
 
-async fn show(page: Page, parameters: Parameters) -> Result<Response, Refusal> {
+async fn show(caller: Caller, page: Page, parameters: Parameters) -> Result<Response, Refusal> {
     let Page { job, part, url, .. } = page;
     if let Some(seconds) = parameters.get::<i64>("WAIT")? {
         let longest = u64::try_from(seconds).map_or(LONGEST_WAIT, Duration::from_secs);
@@ -128,7 +127,8 @@ async fn show(page: Page, parameters: Parameters) -> Result<Response, Refusal> {
         let _ = timeout(longest.min(LONGEST_WAIT), other).await;
     }
     if part == "results/result" {
-        let Document { content_type, bytes } = job.result()?;
+        let Document { content_type, bytes, sources } = job.result()?;
+        caller.guarded.check_still_shown(&sources).await?;
         return Ok(([(CONTENT_TYPE, content_type)], bytes).into_response());
     }
     let state = job.state.borrow();

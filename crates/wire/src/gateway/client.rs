@@ -157,6 +157,14 @@ impl Service for RemoteGateway {
         self.ask(Request::Version, Vec::new()).await?.note().await
     }
 
+    async fn is_foreign(self: Arc<Self>, token: String) -> Result<bool> {
+        match async { self.ask(Request::IsForeign(token), Vec::new()).await?.note().await }.await {
+            // A gateway of release 0.6 cannot read the question.
+            Err(Error::InvalidInput(_)) => Ok(false),
+            answer => answer,
+        }
+    }
+
     async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment> {
         self.ask(Request::Rehearse(change), Vec::new()).await?.note().await
     }

@@ -62,6 +62,7 @@ pub(crate) enum Request {
     Drain(String, Position),
     VersionAt(Time),
     Upgrade { finishes: bool },
+    IsForeign(String),
 }
 
 impl Request {

@@ -155,6 +155,10 @@ impl Port {
             Request::Settle(call, as_of, batch) => {
                 single(&gateway.settle(call, as_of, batch).await?, &[])
             }
+            Request::IsForeign(other) => {
+                holder.require(Right::Admin)?;
+                single(&!self.tokens.has_signed(&other), &[])
+            }
             Request::Position => single(&gateway.position().await?, &[]),
             Request::Drain(node, since) => single(&gateway.drain(node, since).await?, &[]),
             Request::Join(address, since) => single(&gateway.join(address, since).await?, &[]),
