@@ -72,3 +72,17 @@ def test_a_served_store_is_closed_by_its_first_private_table(store, tmp_path, ma
         store.chmod(0o750)
         make(sky, "vera~second")
         assert mode(store) == 0o750
+
+
+def test_a_private_table_from_before_does_not_keep_a_served_store_open(store, tmp_path):
+    with skyweave.open(store) as sky:
+        sky.ingest("owner~notes", STAR)
+    (store / "segments").rename(elsewhere := tmp_path / "other disk")
+    (store / "segments").symlink_to(elsewhere)
+    token = admin_token(secrets := tmp_path / "secrets")
+    with (
+        serve(store, "--secrets", secrets) as served,
+        skyweave.connect(served["url"], token) as sky,
+    ):
+        sky.ingest("owner~notes", STAR)
+    assert mode(store) == mode(elsewhere) == 0o700

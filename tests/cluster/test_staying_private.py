@@ -89,6 +89,17 @@ def test_a_result_of_a_private_table_is_saved_only_in_a_private_space(vera, find
     assert vera.search(f"vera~{public}").count() == result.count()
 
 
+@pytest.mark.parametrize("way", [way for way in WAYS if way not in ("saved side", "columns")])
+def test_a_result_is_judged_again_when_it_is_stored(vera, finds, public, way):
+    vera.share(finds, EVERYONE)
+    result = WAYS[way](vera, finds)
+    vera.unshare(finds, EVERYONE)
+    for store in result.save, lambda name: vera.ingest(name, result):
+        with pytest.raises(Denied, match="private table 'vera~finds"):
+            store(public)
+    assert public not in [table.name for table in vera.catalogs()]
+
+
 def test_nor_is_it_published_by_an_ingest_a_friend_or_an_operator(
     cluster, vera, ada, finds, public
 ):

@@ -41,8 +41,7 @@ def test_going_back_does_not_undo_a_sign_out(guarded, private, tmp_path):
         eventually(lambda: private in console.texts("[name=left] option"), 60)
         # The same gateway under another name is another site to the browser.
         browser.get(guarded.http.replace("127.0.0.1", "localhost") + "/no-such-page")
-        browser.get(guarded.http)
-        eventually(lambda: console.text("#totals"))
+        console.open(guarded)
         console.find("#sign-out").click()
         eventually(shows_the_form)
         browser.back()
@@ -82,7 +81,7 @@ def assert_has_no_trace(console, private):
 def test_the_next_user_cannot_go_back_to_a_match(tab, cluster, guarded, private):
     match_in_secret(tab, guarded, private)
     tab.browser.get(f"{guarded.http}/console/icon.svg")
-    tab.browser.get(guarded.http)
+    tab.open(guarded)
     sign_out(tab)
     tab.sign_in(cluster.token("bob"))
     eventually(lambda: tab.text("#totals"))
@@ -105,6 +104,14 @@ def test_nor_to_a_sign_in_at_another_address(tab, guarded, private, direction):
     sign_out(tab)
     getattr(tab.browser, direction)()
     eventually(lambda: tab.browser.current_url.startswith(guarded.http))
+    assert_has_no_trace(tab, private)
+
+
+def test_nor_open_the_first_address_after_a_sign_out_at_another(tab, guarded, private):
+    match_in_secret(tab, guarded, private)
+    tab.open(Site(guarded.http.replace("127.0.0.1", "localhost"), guarded.token, guarded.sky))
+    sign_out(tab)
+    tab.visit(guarded)
     assert_has_no_trace(tab, private)
 
 
