@@ -175,6 +175,7 @@ def test_a_mean_of_text_is_the_statements_mistake(sky):
 CUTS = {
     "x >= 17.3": [1, 2],
     "x = 17.3": [1],
+    "x = '17.3'": [1],
     "17.3 > x": [],
     "x <> 17.3": [2],
     "-x <= -17.3": [1, 2],
@@ -195,6 +196,12 @@ CUTS = {
 def test_a_named_choice_has_the_precision_of_its_column(sky, stars, rows):
     named = f"WITH t AS (SELECT * FROM {stars}), named AS ({rows}) SELECT id FROM named"
     assert {cut: ids(sky.sql(f"{named} WHERE id < 3 AND {cut}")) for cut in CUTS} == CUTS
+
+
+def test_so_has_one_that_is_saved(sky, stars, name):
+    sky.sql(f"SELECT id, coalesce(mag, 99.0) AS x FROM {stars}").save(name)
+    assert ids(sky.sql(f"SELECT id FROM {name} WHERE x IS NOT DISTINCT FROM 17.3")) == [1]
+    assert ids(sky.sql(f"SELECT id FROM {name} WHERE x IS DISTINCT FROM 17.3")) == [2, 3, 4]
 
 
 @pytest.mark.parametrize("kinds", [("float32", "float64"), ("float64", "float32")])

@@ -10,10 +10,10 @@ use std::mem::take;
 use arrow::datatypes::DataType;
 use datafusion::common::metadata::FieldMetadata;
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, binary_expr, lit};
 use skyweave_batch::NARROW_FLOATS;
 
-use crate::coercion::settle_operation;
+use crate::coercion::{constant_text, is_comparison, settle_operation};
 use crate::constants::{choices_of, double, stored_type, untyped_constant};
 use crate::separately::check_repeatable;
 
@@ -58,27 +58,25 @@ pub fn keep_precision(value: &mut Expr, schema: &DFSchema) -> Result<()> {
 /// Settles an `operation` so that, if it compares a marked value with constants, their 32-bit forms get
 /// the same verdict as they do. The first comparison stays as it is, for it can rule out whole blocks.
 pub(crate) fn settle_in_both_sizes(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
-    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    use Operator::{Eq, GtEq, IsDistinctFrom, IsNotDistinctFrom, LtEq, NotEq};
     let twin_of = |value: &Expr, constant: &Expr| {
-        let wide = double(&untyped_constant(constant)?)?;
+        let quoted = || constant_text(constant)?.trim().parse().ok();
+        let wide = untyped_constant(constant).as_ref().and_then(double).or_else(quoted)?;
         let narrow = Some(wide as f32).filter(|it| it.is_normal() && f64::from(*it) != wide)?;
         let is_double = || value.get_type(schema).is_ok_and(|of| of == DataType::Float64);
         (is_marked(value, schema) && is_double()).then(|| lit(f64::from(narrow)))
     };
     match &mut operation {
-        Expr::BinaryExpr(BinaryExpr {
-            left,
-            op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq),
-            right,
-        }) => {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_comparison(*op) => {
             let one_way = |value: &Expr, other| Some((twin_of(value, other)?, value.clone()));
             if let Some((twin, value)) = one_way(left, right).or_else(|| one_way(right, left)) {
                 check_repeatable(&value, 1)?;
-                let holds_if_equal = matches!(op, Eq | LtEq | GtEq);
-                let test = settle_operation(operation, schema)?;
-                return Ok(match holds_if_equal {
-                    true => test.or(value.eq(twin)),
-                    false => test.and(value.not_eq(twin)),
+                let (op, test) = (*op, settle_operation(operation, schema)?);
+                return Ok(match op {
+                    Eq | LtEq | GtEq => test.or(value.eq(twin)),
+                    IsNotDistinctFrom => test.or(binary_expr(value, op, twin)),
+                    IsDistinctFrom => test.and(binary_expr(value, op, twin)),
+                    _ => test.and(binary_expr(value, NotEq, twin)),
                 });
             }
         }

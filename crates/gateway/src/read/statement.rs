@@ -183,8 +183,13 @@ impl Reader {
         };
         let answer = match (saved, only_task) {
             (Some(saved), _) => Answer::new(schema, |_| saved),
-            // The nodes can store the pieces where they make them.
-            (None, Some(task)) => leaves.run(Arc::new(task), Vec::new()).await?,
+            // The nodes can store the pieces where they make them. Their plan has lost the labels
+            // of computed columns.
+            (None, Some(task)) => {
+                let mut answer = leaves.run(Arc::new(task), Vec::new()).await?;
+                answer.schema = schema;
+                answer
+            }
             (None, None) => Answer::new(schema, move |_| {
                 relay(&aside, planned.replies()).map_err(blame).boxed()
             }),
