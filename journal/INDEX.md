@@ -378,6 +378,16 @@
 - 1092 [The tests that changed between `5487fdfb` and `c2f384a8`](1092-the-tests-that-changed.md)
 - 1093 [The fourth timing](1093-the-fourth-timing.md)
 - 1094 [A newcomer's trial](1094-a-newcomers-trial.md)
+- 1100 [Keeping the visit](1100-keeping-the-visit.md)
+- 1110 [What sees a hidden row](1110-what-sees-a-hidden-row.md)
+- 1120 [Each rack has one vote on the time](1120-each-rack-has-one-vote-on-the-time.md)
+- 1121 [An embedded store checks its clock](1121-an-embedded-store-checks-its-clock.md)
+- 1122 [A copy knows that it is one](1122-a-copy-knows-that-it-is-one.md)
+- 1130 [The commit decides whether an alert is new](1130-the-commit-decides-whether-an-alert-is-new.md)
+- 1131 [A consumer's place is only a short cut](1131-a-place-is-only-a-short-cut.md)
+- 1140 [What is known of a column travels with it](1140-what-is-known-of-a-column-travels.md)
+- 1150 [A sketch of each file](1150-a-sketch-of-each-file.md)
+- 1151 [Doubles that had 32 bits](1151-doubles-that-had-32-bits.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

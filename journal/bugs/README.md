@@ -578,6 +578,8 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 - [The log stayed long after the state had shrunk](a_shrunken_state_is_folded_late.md)
 - [A statement's text lifted the limits on an upload](a_statements_text_lifts_the_limit_on_a_row.md)
+- [An alert in two partitions is stored twice](alert_in_two_partitions_is_stored_twice.md)
+- [An alias that was also a band broke a subquery](alias_that_is_also_a_band_breaks_a_subquery.md)
 - [`as_text` did not settle a column that a later file filled with digits](as_text_does_not_settle_a_column_of_two_files.md)
 - [A comment's list of units was ignored if it had `arcsec / yr`](astropys_spelling_of_arcsec_per_year_is_ignored.md)
 - [A back-up lacked a catalog that was dropped and expired while it ran](back_up_loses_a_catalog_dropped_while_it_runs.md)
@@ -585,39 +587,58 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A batch for a linked copy ruined a store of an earlier release](batch_for_a_linked_copy_ruins_an_old_store.md)
 - [A batch spoiled the store's hard-linked snapshots](batch_spoils_a_hard_linked_snapshot.md)
 - [Booleans that an older astropy wrote became nulls](booleans_as_bytes_become_nulls.md)
+- [A broker's fault at a rebalance kills the consumer](broker_fault_at_rebalance_kills_consumer.md)
+- [A burst of large visits was relayed through the gateways](burst_of_visits_is_relayed.md)
 - [A cancelled batch's matches go on beside those of its group](cancelled_match_goes_on_under_its_neighbours_name.md)
 - [A child can hang if it is forked just as the first store is opened](child_forked_as_the_first_store_opens_hangs.md)
 - [A nearest match could have gained rows beyond the nearest](chosen_neighbour_gains_farther_rows.md)
 - [An old disk counted as sound if 5727d02d had written its label](clone_replaced_before_the_upgrade_completes_a_quorum.md)
 - [Closing did not let go of a store after a batch with objects](close_leaves_a_store_open_after_associate.md)
+- [Kafka's consumer hangs while it begins again](closing_consumer_waits_for_ever.md)
 - [`cluster status` could miss a member's vote](cluster_status_misses_a_vote.md)
 - [`cluster up` deleted a cluster that had taken batches](cluster_up_discards_a_cluster_with_rows.md)
 - [A colleague's query took the ledger from a store's owner](colleagues_query_takes_the_ledger.md)
 - [A column that began without a unit took janskys and then millijanskys](column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](comment_swallows_the_next_line.md)
 - [A pledge made an old disk count as sound](confirmed_loss_with_an_old_disk_never_starts.md)
+- [The console signed the next user in at the first address](console_signs_the_next_user_in_at_the_first_address.md)
 - [A VOTable's frame was ignored if it was defined after the rows](coosys_after_its_table.md)
 - [Some copies and expressions lose a position's unit or frame](copies_lose_what_a_position_means.md)
+- [A copy forgets the remark on whole errors](copy_forgets_the_remark_on_whole_errors.md)
 - [A copy of a cluster's folder could start members for the original](copy_starts_members_for_the_original.md)
+- [A copy that was put back used lost versions and ids again](copy_that_is_put_back_reuses_versions_and_ids.md)
+- [A corrected error loses its declared unit](corrected_error_loses_its_declared_unit.md)
 - [`health` passed though a corrupt file system refused every new file](corrupt_file_system_passes_health.md)
 - [A count could differ from a later reading of its result](count_differs_from_a_later_reading.md)
 - [`count(DISTINCT)` beside `count(*)` was still refused for a large join](count_distinct_of_a_large_join_is_refused.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](crowded_machine_heals_too_slowly.md)
+- [A CSV copy drops the unit of a motion](csv_copy_drops_the_unit_of_a_motion.md)
 - [Two kinds of CSV with no text in their ids were refused](csv_ids_that_are_empty.md)
+- [A CSV without positions starts with a comment](csv_without_positions_starts_with_a_comment.md)
+- [A cut against a constant NaN lost every row](cut_against_nan_loses_every_row.md)
+- [A machine with a wrong clock emptied a catalog after it was cut off](cut_off_machine_with_a_wrong_clock_empties_a_catalog.md)
 - [A steward that was cut off stayed for ten minutes, if the other gateways had lately given way](cut_off_steward_stays_after_another_gave_way.md)
 - [Damage to five bytes of the ledger's header was believed, and not mended](damaged_header_of_a_ledger_is_believed.md)
 - [A dataset with two epochs is refused in SQL](dataset_with_two_epochs_is_refused_in_sql.md)
+- [Alerts that Kafka has deleted go unreported](deleted_alerts_go_unreported.md)
 - [A ledger's file that was deleted under an open store was not made again by that process](deleted_ledger_is_not_made_again_while_open.md)
 - [A deposed leader kept a backlog that could never be committed](deposed_leader_keeps_a_backlog.md)
 - [A DISTINCT with a star could not be sorted by its count](distinct_star_cannot_sort_by_a_count.md)
 - [`cluster down` left a moved cluster running](down_leaves_a_moved_cluster_running.md)
 - [A drop never succeeded while loads kept beginning](drop_starves_beside_loads_in_parts.md)
+- [A reader of DuckDB 1 was stored in part](duckdb_1_reader_is_stored_in_part.md)
 - [An embedded batch was refused beside a drop](embedded_batch_fails_beside_a_drop.md)
 - [A sound stream was refused when another batch declared the epochs](embedded_stream_fails_beside_a_first_epoch.md)
 - [A served store could not mend two kinds of damage to its ledger](emptied_ledger_is_not_mended.md)
+- [A topic that was emptied and is made again loses its first alerts](emptied_topic_made_again_loses_alerts.md)
 - [The HATS export of an empty catalog was refused](empty_hats_export_is_refused.md)
 - [An empty catalog of SExtractor's stopped its folder](empty_sextractor_catalog_stops_its_folder.md)
+- [An epoch in days is taken for years](epoch_in_days_is_taken_for_years.md)
+- [An equinox in other words is missed](equinox_in_other_words_is_missed.md)
 - [An error took a unit that a remark meant for another column](error_takes_the_first_unit_of_a_list.md)
+- [A map that was even inside an error circle held no alert](even_sky_map_holds_no_alert.md)
+- [An expiry lets repeated alerts in](expire_lets_repeated_alerts_in.md)
+- [An expired batch was given short, and with other objects](expired_batch_is_followed_short.md)
 - [The bytes of an expired retraction could stay in a pack](expired_retraction_stays_on_the_disk.md)
 - [Expiry beside many retractions stopped all visits](expiry_beside_many_retractions_stops_all_visits.md)
 - [Every relation of DuckDB was refused after `SET explain_output='all'`](explain_output_refuses_relations.md)
@@ -633,6 +654,8 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A struct's field was taken for a column of a table that had the struct's name](field_taken_for_a_tables_column.md)
 - [A file without a key could not replace its own batch](file_cannot_replace_its_own_batch.md)
 - [Files that began with the same numbers held each other up](files_with_one_common_row_starve_each_other.md)
+- [A filter cannot leave out a row with no error](filter_cannot_leave_out_a_row_with_no_error.md)
+- [A finished TAP job could be fetched after an unshare](finished_job_outlives_an_unshare.md)
 - [The first row of a CSV can be taken for its header](first_row_taken_for_a_header.md)
 - [Some comparisons still took a VOTable's times for text](first_time_of_a_votable_is_compared_as_text.md)
 - [A float that a CASE gives was taken for a constant in a list](float_case_in_a_list_is_taken_for_a_constant.md)
@@ -641,14 +664,24 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A cold start never ended if its founder's disk failed](founders_disk_fails_and_the_cold_start_never_ends.md)
 - [A renamed store on a full disk could not make room](full_linked_store_cannot_drop.md)
 - [A full store was not freed by retracting its batches](full_store_is_not_freed_by_retracting.md)
+- [Galactic extinction refuses a table](galactic_extinction_refuses_a_table.md)
+- [A galactic sky map passes for equatorial](galactic_sky_map_passes_for_equatorial.md)
 - [A gateway with a stale name undoes a node's replacement](gateway_with_a_stale_name_undoes_a_replacement.md)
 - [One gateway's stuck disk stopped the collection of garbage on every node](gateways_stuck_disk_stops_all_collection.md)
 - [Small batches that fitted their quota were denied if they were sent at once](grouped_batches_that_fit_are_denied.md)
 - [A file that had grown was stored again whole](grown_file_is_stored_twice.md)
+- [A sorted file was stored twice once it had more than doubled](grown_sorted_file_is_stored_twice.md)
+- [A match of two HATS catalogs in a region fetched every partition](hats_pair_in_region_reads_every_partition.md)
 - [`join` and `health` vouched for the old machine for five seconds](health_vouches_for_the_old_machine_for_five_seconds.md)
+- [Hours in capitals, or as a quotient, are missed](hours_in_capitals_or_as_a_quotient_are_missed.md)
+- [A hundred cones in one query were refused](hundred_cones_in_one_query_are_refused.md)
+- [A broker that hangs is taken for a wrong password](hung_broker_is_taken_for_wrong_password.md)
 - [An idle sender's bad batch was `OutcomeUnknown`](idle_senders_refusal_becomes_outcome_unknown.md)
 - [An idle server could not mend another process's entries](idle_server_cannot_mend_anothers_entries.md)
+- [An idle server took a retired token for its first calls](idle_server_takes_a_retired_token.md)
 - [Parquet files with INT96 times clashed as batches of one catalog](int96_files_of_one_writer_clash.md)
+- [A junk schema number stops the consumer](junk_schema_number_stops_consumer.md)
+- [Smaller faults of Kafka's commands](kafka_leads_of_release_0_6.md)
 - [A file without a key was told that nothing was added, though it had committed](keyless_file_is_told_nothing_was_added.md)
 - [Killed processes left drafts in a store for good](killed_openings_leave_drafts.md)
 - [A killed `cluster up` left a process that `down` did not stop](killed_up_leaves_an_unknown_process.md)
@@ -660,9 +693,12 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A later folder of files with different epochs was refused](later_folder_loses_its_files_epochs.md)
 - [A line of both sums and means was read as a row](line_of_sums_and_means_becomes_a_star.md)
 - [A linked copy still ruined an original that had been renamed](linked_copy_still_ruins_a_renamed_store.md)
+- [A listing printed another user's control characters](listing_prints_another_users_control_characters.md)
 - [A load that began before epochs were declared was not checked for null epochs](load_is_not_checked_for_null_epochs.md)
 - [A local cluster whose nodes all had new disks never came up](local_cluster_with_new_disks_never_comes_up.md)
 - [The ledger's log was not folded for hours if garbage was kept long](log_is_not_folded_while_garbage_is_kept_long.md)
+- [The time of a lost batch gave other rows after a restore](lost_time_gives_other_rows_after_a_restore.md)
+- [A token that had lost a character was said to be revoked](mangled_token_is_said_to_be_revoked.md)
 - [The console's map by cell counted retracted rows](map_by_cell_counts_retracted_rows.md)
 - [What a batch was charged, what it counted for and what its retraction freed all differed](margins_of_small_batches_pass_the_quota.md)
 - [A column that was converted from hours was still refused in SQL](mark_of_hours_outlives_its_conversion.md)
@@ -672,82 +708,137 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A mended ledger could never finish a checkpoint](mended_ledger_never_folds_again.md)
 - [A visit whose attempt took most of a turn was never stored](middling_visit_never_wins_its_turn.md)
 - [Millions of keys were tried, and nothing broke](millions_of_keys.md)
+- [A query by time spoilt a mirror's next refresh](mirror_is_refused_after_a_query_by_time.md)
 - [A mirror of a store of commit 5aa71dc could be refused when it was refreshed](mirror_of_an_old_store_refused.md)
+- [A mirror that was opened during its refresh was spoilt](mirror_opened_in_mid_refresh_is_spoilt.md)
+- [Reading a mirror ran its retention](mirror_with_a_retention_goes_its_own_way.md)
 - [Some misread batches could not be mended as the changelog said](misread_batch_cannot_be_mended_as_the_changelog_says.md)
+- [A misspelt name in `keep` or `columns` is ignored](misspelt_keep_or_columns_is_ignored.md)
 - [The move from etcd trusted damage that two members shared, and deleted the sound copies](move_trusts_damage_that_two_members_share.md)
 - [A column of names accounted for VizieR's frame](name_accounts_for_a_frame.md)
+- [A named choice lost its column's precision](named_choice_loses_its_columns_precision.md)
+- [A name or a remark does not stop a limit on a separation](names_and_remarks_do_not_stop_a_limit.md)
+- [A NaN was not missing under `power` or a cast to text](nan_is_not_missing_under_power_or_a_cast.md)
+- [A MOC with narrow ranges was read as a speck of sky](narrow_range_moc_is_misread.md)
 - [The root of a negative variance paired a row with its neighbours only](negative_variance_loses_far_pairs.md)
 - [A new id repeats a distant seed](new_id_repeats_a_distant_seed.md)
 - [A cluster that had shrunk to fewer racks passed for healthy](new_racks_pass_the_five_rack_check.md)
+- [A new topic that is written in transactions loses its first alerts](new_topic_with_transactions_loses_alerts.md)
 - [A node whose disk failed its syncs exited when it was started](node_whose_syncs_fail_exits_at_its_start.md)
+- [A column `object_id` of nulls crashes the publisher](null_object_column_crashes_publisher.md)
 - [Numbers that came after a file of nothing but `NA` sorted by their letters](numbers_after_a_night_of_na_sort_by_letters.md)
 - [A catalog has no `@objects` until one of its batches has a row](objects_are_missing_until_a_row_comes.md)
 - [A batch's new objects can be read one version before the batch](objects_come_a_version_early.md)
+- [An object's name is taken for an equinox](objects_name_is_taken_for_an_equinox.md)
 - [A catalog's objects ran ahead of its batches](objects_run_ahead_of_their_batches.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table refused the next such table](old_catalog_refuses_astropys_notes.md)
 - [The old machine of a moved node took its name back](old_copy_of_a_moved_node_takes_over.md)
 - [An old pack that had another's bytes was signed as sound](old_pack_with_anothers_bytes_is_signed.md)
+- [A receipt of release 0.5 had other pairs after the upgrade](old_receipt_has_other_pairs_after_the_upgrade.md)
 - [An embedded store could keep the rows of an old retraction for good](old_retractions_are_never_purged_from_a_store.md)
 - [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](old_store_takes_a_copys_ledger.md)
 - [One comma between semicolons refused a whole catalog](one_comma_refuses_a_whole_catalog.md)
+- [One failed request makes Kafka's consumer skip its backlog](one_failed_request_skips_the_backlog.md)
+- [One batch from a fast clock hid later batches from `at=`](one_fast_clock_hides_later_batches.md)
 - [With one file on both sides, the right side's unit was ignored](one_file_on_both_sides_ignores_the_right_unit.md)
+- [One machine's clock retracted a whole catalog](one_machines_clock_retracts_a_whole_catalog.md)
 - [A batch that a sound gateway called outdated went on to a useless one](one_refusal_leaves_a_batch_at_a_useless_gateway.md)
 - [One stall put off the next check of a ledger for hours](one_stall_puts_off_the_ledgers_check.md)
 - [One member's stuck disk stopped a cold start](one_stuck_disk_stops_a_cold_start.md)
 - [A store that was opened on a full disk later wrote into its snapshot](opening_on_a_full_disk_ruins_the_snapshot.md)
 - [The owner's first opening locked a store's group out](owners_read_locks_the_group_out.md)
+- [pandas rounded long ids in a folder of answers](pandas_rounds_long_ids_in_a_folder_of_answers.md)
 - [A parameter in `ORDER BY` was taken for a column's position](parameter_in_order_by_is_a_position.md)
 - [A join whose radius is a column gave no partial answer](partial_join_with_a_radius_from_a_column_is_refused.md)
 - [A partial match with no radius outlived its call](partial_match_with_no_radius_outlives_its_call.md)
 - [A partial result passed for a whole table](partial_result_passes_for_a_whole_table.md)
 - [The partitions of a result had other rows than it had given](partitions_of_a_result_have_other_rows.md)
+- [A consumer that is paused during a restore counts a detection twice](paused_consumer_counts_detection_twice.md)
+- [A consumer that is paused during a restore leaves alerts stored twice](paused_consumer_leaves_alerts_stored_twice.md)
 - [A paused reader on a slow line keeps its place for too long](paused_reader_on_a_slow_line_keeps_its_place.md)
 - [Pickling the receipt of a stored batch raised `Denied` or `NotFound`](pickling_a_receipt_raises.md)
 - [A pile of rows costs the square of their number, but is bounded](piles_cost_the_square_of_their_rows.md)
 - [The recipe for sharing a place worked only before its first back-up](place_cannot_be_shared_as_the_changelog_says.md)
+- [A place took the back-up of a copy with another retention](place_takes_the_back_up_of_a_diverged_copy.md)
 - [A place whose newest back-up had no mark could take a diverged copy](place_with_no_mark_goes_by_names.md)
 - [A sky function took a table's RA of -999 for 81 degrees](placeholder_ra_in_a_sky_function.md)
 - [The point of an abbreviation hid a unit](point_of_an_abbreviation_hides_a_unit.md)
+- [A position is moved from another's epoch](position_is_moved_from_anothers_epoch.md)
 - [A prior misjudged a cluster over a rich field, and a field of a few rows](prior_misjudges_clusters_and_tiny_fields.md)
 - [A prior's density left out the partitions of a HATS catalog that were far from the region](prior_misses_far_hats_partitions.md)
+- [A query converted a store of release 0.5](query_converts_an_old_store.md)
+- [Two runs at once stored the middle of a file twice](racing_runs_store_the_middle_of_a_file_twice.md)
+- [A column of radii ignores the unit in its name](radius_column_ignores_the_unit_in_its_name.md)
+- [A read token could fetch the TAP jobs of its user's admin token](read_token_fetches_an_admin_tokens_job.md)
+- [One search with a fast clock retracted every batch](read_with_a_fast_clock_retracts_every_batch.md)
+- [A reader of the published topic drops rows that share an id](reader_drops_rows_that_share_an_id.md)
 - [A store spoiled its newest snapshot while an older one was open](reading_one_snapshot_ruins_the_next.md)
+- [A receipt by a column of radii lacked pairs after a merge](receipt_by_own_radii_misses_pairs_after_a_merge.md)
 - [A receipt says nothing of a table that was unshared as its batch was stored](receipt_is_silent_on_an_unshared_table.md)
 - [A receipt that read its pairs later could give those of a restored store](receipt_outlives_a_restore.md)
 - [A large receipt never crossed a slow line](receipt_over_a_slow_line_is_cut_off.md)
+- [A refusal told a guest how full the owner's space was](refusal_tells_a_guest_how_full_the_owners_space_is.md)
+- [A message that the broker refuses is overtaken](refused_message_is_overtaken.md)
 - [A rename that raised `Conflict` took effect later](refused_rename_lands_later.md)
 - [The refusal of a rerun no longer named the earlier key](refused_rerun_names_no_key.md)
 - [A save that was settled as `Denied` made its table later](refused_save_lands_later.md)
+- [Settings that are refused leave an empty store](refused_settings_leave_a_store.md)
 - [A forked worker's refused `submit` was never logged](refused_submit_in_a_forked_worker_is_silent.md)
 - [Two stars that were each seen twice passed for a small field](repeated_detections_pass_for_a_small_field.md)
+- [`replaces` accepted the key of a withdrawal](replaces_accepts_a_withdrawals_key.md)
 - [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
 - [A rerun after the upgrade stored its rows again](rerun_after_the_upgrade_doubles_rows.md)
 - [A share whose answer was lost undid a later unshare](resent_share_undoes_an_unshare.md)
+- [A restore brought a revoked token back](restore_brings_a_revoked_token_back.md)
 - [A restore gives a lost object's id to another star](restore_gives_an_objects_id_to_another_star.md)
 - [A restore passed over a damaged back-up in silence](restore_passes_over_damage_in_silence.md)
 - [A repeated restore said "restored" after one of its results had been renamed](restore_says_restored_after_a_rename.md)
+- [A restore lets repeated alerts in](restore_stores_repeated_alerts_twice.md)
+- [`restore --at` took no time](restore_takes_no_time.md)
+- [A restored catalog at once retracted what had come of age](restored_catalog_retracts_at_once.md)
+- [A restored cluster kept the space of aged rows](restored_cluster_keeps_the_space_of_aged_rows.md)
 - [A result that was held while an older back-up was restored gave other rows](result_outlives_a_restore.md)
+- [A retention stopped on a full disk while `health` passed](retention_stops_on_a_full_disk_unnoticed.md)
+- [Retiring secrets cut an operator's own chain of certificates](retire_cuts_an_operators_own_chain.md)
+- [The version at which a batch came of age changed after an expiry](retracted_at_changes_after_an_expiry.md)
+- [A retraction counted withdrawn rows again](retraction_counts_withdrawn_rows_again.md)
 - [A retry over a used DuckDB stream can lose rows](retry_over_a_used_duckdb_stream_loses_rows.md)
 - [A returning member keeps to a slow source](returning_member_clings_to_a_slow_source.md)
+- [A revoked token went on reading](revoked_token_reads_on.md)
+- [A revoked token took a back-up from a second server of a store](revoked_token_takes_a_back_up.md)
+- [Revoking the printed token locked a local cluster for good](revoking_the_printed_token_locks_a_local_cluster.md)
 - [Other senders can wait longer than one attempt of a slow gateway](rivals_wait_past_one_slow_attempt.md)
 - [One back-up by root locked a place's owner out of it](roots_back_up_locks_the_owner_out_of_the_place.md)
 - [Rot in the ledger's table of writers passed for healthy](rotten_table_of_writers_passes_health.md)
+- [Rubin's errors are taken for arcseconds](rubins_errors_are_taken_for_arcseconds.md)
 - [An S3 key with brackets read another object](s3_key_with_brackets.md)
+- [A saved result could not be followed with its rows](saved_result_cannot_be_followed_with_rows.md)
 - [A match at an epoch left the rows of a saved result where they were](saved_result_is_not_moved.md)
 - [A saved search forgets which columns were its catalog's position](saved_search_forgets_its_roles.md)
 - [A saved segment stays off a cell that is placed later](saved_segment_stays_off_a_cell_that_is_placed_later.md)
+- [One user's table took the place of TAP_SCHEMA for everybody](saved_table_takes_the_place_of_tap_schema.md)
 - [The scale of a unit was cut to six digits](scale_of_a_unit_is_cut_to_six_digits.md)
 - [A scanner that renamed a column lost its mask or its frame](scanner_rename_loses_mask_and_frame.md)
 - [Seconds under an unknown name were left out of a position](seconds_under_an_unknown_name_are_left_out.md)
+- [Seconds under other names are dropped](seconds_under_other_names_are_dropped.md)
+- [Secrets that root replaced left the old token good](secrets_that_root_replaces_leave_the_old_token_good.md)
+- [The rows that are selected from a catalog stop moving](selection_of_a_catalog_stops_moving.md)
 - [A self-match at the epoch of its left or right rows lost pairs](self_match_at_a_rows_epoch_loses_pairs.md)
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](sender_outlives_a_restore.md)
 - [A sender stayed with a cluster that had been replaced](sender_stays_with_the_cluster_that_was_replaced.md)
 - [A sender that may not read lost words, and stored a grown folder twice](sender_that_cannot_read_loses_words.md)
 - [A store that root had served first could not be served by its owner](serve_by_root_locks_the_owner_out.md)
+- [A match with a served HATS catalog gave two stars one id](served_hats_gives_two_stars_one_id.md)
+- [A served HATS catalog that lacked partitions answered short](served_hats_that_lacks_partitions_answers_short.md)
+- [A served store stayed open to the machine's other users](served_private_table_is_open_to_local_users.md)
 - [A served store was unhealthy while another process ingested](server_is_unhealthy_beside_a_writer.md)
 - [A server that is behind cannot mend its ledger](server_that_is_behind_cannot_mend_its_ledger.md)
 - [A folder's sexagesimal file was skipped as invalid](sexagesimal_file_of_a_folder_is_skipped.md)
+- [A shared seed refused its sender's first visit](shared_seed_refuses_its_senders_first_visit.md)
+- [An all-sky table in order of RA was refused as being in hours](sky_in_order_of_ra_is_refused_as_hours.md)
 - [A slash between remarks hid their units](slash_between_remarks_hides_their_units.md)
 - [A slice of a catalog was doubted again for its RA's description](slice_of_a_described_catalog_is_doubted_again.md)
+- [A slow gateway dated batches before they were sent](slow_clock_dates_batches_before_they_were_sent.md)
 - [An election can be slow just after a slow spell](slow_election_after_a_slow_spell.md)
 - [A large visit with `associate` is never stored through a slow gateway](slow_gateways_visit_is_never_stored.md)
 - [A slow line with a long queue was taken for a cut one](slow_line_with_a_queue_is_taken_for_cut.md)
@@ -758,42 +849,67 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [After narrow batches had been retracted, a space of 10 MiB held 40](small_wide_batches_count_as_narrow.md)
 - [A snapshot was refused after its store had been opened on a full disk](snapshot_is_refused_after_a_full_disk.md)
 - [Some declared units are compared without a check](some_units_are_compared_unchecked.md)
+- [Some units in names are still ignored](some_units_in_names_are_still_ignored.md)
 - [A sort of a union of many catalogs was refused for want of memory](sort_of_a_union_is_refused.md)
+- [A sound conversion is refused with a wrong remedy](sound_conversion_is_refused_with_a_wrong_remedy.md)
+- [Some sound inputs were refused](sound_input_is_refused.md)
 - [Spare copies go while two machines contest a name](spare_copies_go_while_two_machines_contest_a_name.md)
 - [A gateway that was behind took a match on a column that its catalog no longer had](stale_gateway_takes_a_match_on_a_lost_column.md)
 - [A member's stale label was never mended](stale_label_is_never_mended.md)
+- [A bucket that kept an earlier edition's partitions doubled rows](stale_partitions_in_bucket_double_rows.md)
 - [A late roll call undid a confirmed join](stale_roll_undoes_a_confirmed_join.md)
 - [`SELECT t.* FROM TAP_UPLOAD.t` was refused](star_of_an_upload_refused.md)
 - [A stated unit was ignored beside the parts of a position](stated_unit_is_ignored_beside_parts.md)
 - [Which steps refuse a statement that has very little memory](statements_refused_with_little_memory.md)
+- [A stored code lost its zeros](stored_code_loses_its_zeros.md)
+- [A stored or matched table forgets its remarks](stored_or_matched_table_forgets_its_remarks.md)
+- [A stored seed was refused when it was sent again](stored_seed_is_refused_when_sent_again.md)
 - [`submit` raised a timeout itself, where its future should](submit_raises_a_timeout.md)
 - [A table that a scanner made keeps a computed column's old unit](table_from_a_scanner_keeps_the_old_unit.md)
 - [A table in memory that is ingested twice without a key is stored twice](table_in_memory_is_stored_twice.md)
 - [ADBC could miss a table whose name has an underscore](table_with_an_underscore_has_no_schema.md)
+- [A CSV from TAP hides that an RA is in hours](tap_csv_hides_that_ra_is_in_hours.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](the_audit_of_thirty_machines.md)
 - [Ellipses that are as thin as lines lost their pairs](thin_ellipses_lose_their_pairs.md)
 - [Three more decisions were made on a stale state](three_more_decisions_on_a_stale_state.md)
 - [pandas got a bare integer for a time inside a structure](time_in_a_structure_becomes_an_integer.md)
+- [The time of a store of release 0.5 kept moving](time_of_an_upgraded_store_keeps_moving.md)
 - [Times met constants in the wrong unit](times_meet_constants_in_the_wrong_unit.md)
 - [An expired tombstone was kept for ever](tombstone_outlives_a_distant_log.md)
+- [A condition that every row passed lowered the probabilities](true_condition_lowers_the_probabilities.md)
 - [`TRUNCATE(16.06, 2)` was 16.05](truncate_changes_a_value_that_has_no_more_places.md)
 - [A node confirmed copies for its dead twin](twin_confirms_a_copy_for_a_dead_node.md)
 - [A copy with other positions shared its store's place, and was restored instead of it](twins_back_up_displaces_the_stores_own.md)
 - [One of two processes that began a store together was refused](two_first_batches_refuse_each_other.md)
+- [A batch that waited was told `Unavailable` after its key had been stored](unavailable_though_the_key_is_stored.md)
+- [A union mixes declared units](union_mixes_declared_units.md)
 - [A remark that gave two columns one unit reached only the last](unit_of_two_columns_reaches_only_the_last.md)
 - [Units slid to other columns when one of them had two words](unit_of_two_words_slides_the_units.md)
+- [Units between names shift the position](units_between_names_shift_the_position.md)
 - [Units in comments were passed over](units_in_comments_are_passed_over.md)
 - [A rename whose call could not be closed raised `Conflict`, and then landed](unsettled_conflict_still_lands.md)
+- [A private table was saved under a public name](unshared_table_is_saved_for_everyone.md)
 - [`r / 3600` cut an unsigned radius to four places](unsigned_radius_over_3600_loses_pairs.md)
 - [A catalog of an earlier release takes no INT96 times with nanoseconds](upgraded_catalog_takes_no_more_int96_times.md)
+- [An upsert of an object wiped its tallies](upsert_of_an_object_wipes_its_tallies.md)
 - [Counting a join on a declared time could be an internal error](using_of_a_declared_time_is_an_internal_error.md)
 - [Usual remarks on hours and radians were ignored](usual_remarks_on_hours_and_radians_are_ignored.md)
 - [`skyweave verify --at` could call a right answer wrong](verify_at_uses_newer_columns.md)
 - [Versions expired up to a second early](versions_expire_a_part_of_a_second_early.md)
 - [Visits to other fields defeated a slow batch's objects](visits_to_other_fields_defeat_a_slow_batch.md)
+- [A `where` could not add whole days to a date](where_cannot_add_whole_days_to_a_date.md)
 - [A whole name gained a point when its column became text](whole_name_gains_a_point_when_its_column_becomes_text.md)
+- [A widened column dropped the star at the cut](widened_column_drops_the_star_at_the_cut.md)
+- [The widest batch with objects was refused when it was sent again](widest_batch_with_objects_is_refused_when_resent.md)
 - [A window in the order of bytes was an internal error](window_ordered_by_bytes_is_an_internal_error.md)
+- [A withdrawal skipped the first name of a list](withdrawal_skips_the_first_name_of_a_list.md)
+- [A withdrawn alert returns at a plain restart](withdrawn_alert_returns_at_a_plain_restart.md)
+- [Withdrawn and retracted alerts return from a mirror](withdrawn_alerts_return_from_a_mirror.md)
+- [A withdrawn object's id went to another star](withdrawn_objects_id_goes_to_another_star.md)
+- [A withdrawn row hid the true nearest neighbour](withdrawn_row_hides_the_true_nearest.md)
+- [A later withdrawal kept an expired one on the disk](withdrawn_row_stays_on_the_disk_after_it_expires.md)
 - [Words passed for a key's nulls](words_pass_for_a_keys_nulls.md)
 - [A writer that ran into a damaged ledger did not mend it](writer_that_meets_the_damage_does_not_mend_it.md)
 - [A large entry waits on one slow link to the leader](writes_wait_on_one_slow_link_to_the_leader.md)
+- [A wrong setting sends every alert to the topic for bad messages](wrong_setting_sends_all_alerts_to_bad_topic.md)
 - [xMatch ignored the position that was named for a catalog](xmatch_ignores_named_positions.md)
