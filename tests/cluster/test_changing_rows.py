@@ -157,3 +157,17 @@ def test_a_withdrawal_reads_few_of_the_rows_that_stay(tmp_path):
         sky.withdraw("large", rows["id"].take(random.choice(count, 1000, replace=False)))
         assert 1000 <= cluster.counter("skyweave_values_read_total") - before < count / 20
         assert sky.search("large", where="mag > 0").count() == count - 1000
+
+
+def test_a_few_withdrawals_do_not_make_the_nearest_with_no_radius_read_every_cell(cluster):
+    def values_read():
+        before = cluster.counter("skyweave_values_read_total")
+        assert sky.match("seekers", "sought", find="nearest").count() == 2000
+        return cluster.counter("skyweave_values_read_total") - before
+
+    with cluster.connect() as sky:
+        sky.ingest("sought", all_sky(1, 40_000))
+        sky.ingest("seekers", all_sky(2, 2000))
+        at_first = values_read()
+        sky.withdraw("sought", range(0, 40_000, 10))
+        assert values_read() < 6 * at_first
