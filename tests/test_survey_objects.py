@@ -424,3 +424,24 @@ def test_the_widest_batch_can_be_sent_again_though_it_is_given_a_column_of_objec
         assert versions == [1, 1, 2]
         with pytest.raises(InvalidInput, match="over 10000 columns"):
             sky.ingest("wide", {**rows, "more": [1.0]}, associate=1, evolve=True)
+
+
+def test_expired_merges_are_written_into_the_detections_and_make_room_for_more(tmp_path):
+    count, objects = 1_000_004, "sources@objects"
+    seeds = {"id": np.arange(count), "ra": np.linspace(10, 11, count), "dec": np.zeros(count)}
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest(objects, seeds)
+        sky.ingest("sources", stars(10, 100, 200, 300, object_id=[1, 2, 3, None]), id="id")
+        # Object 1 goes, and its id then comes back for the object that takes in 2.
+        sky.merge_objects("sources", {1: 0})
+        sky.ingest(objects, stars(50))
+        sky.merge_objects("sources", {2: 1} | dict.fromkeys(range(5, count - 2), 4))
+        kept = sky.ingest("other", stars(1)).version
+        sky.merge_objects("sources", {3: 1})
+        with pytest.raises(InvalidInput, match="expire older versions"):
+            sky.merge_objects("sources", {1: 4})
+        sky.expire(kept)
+    with skyweave.open(tmp_path) as sky:
+        assert column(sky, "sources", "object_id", at=kept) == [0, 1, 3, None]
+        sky.merge_objects("sources", {1: 4})
+        assert column(sky, "sources", "object_id") == [0, 4, 4, None]

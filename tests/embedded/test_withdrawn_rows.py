@@ -77,3 +77,16 @@ def test_a_later_withdrawal_does_not_keep_an_expired_one_on_the_disk(tmp_path, n
     with skyweave.open(tmp_path) as sky:
         assert not is_in_a_pack(notes[0][:24], tmp_path)
         assert sky.search(name, at=version).count() == 20_000
+
+
+def test_no_position_of_a_withdrawn_row_stays_in_its_tombstone(tmp_path):
+    rows = all_sky(1, 3000)
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", rows)
+        for first in range(0, 60, 3):
+            version = sky.withdraw("stars", range(first, first + 3))
+        sky.expire(version)
+    positions = [each.tobytes() for each in rows["ra"].to_numpy()[:60]]
+    assert any(is_in_a_pack(each, tmp_path) for each in positions)
+    with skyweave.open(tmp_path):
+        assert not any(is_in_a_pack(each, tmp_path) for each in positions)

@@ -170,6 +170,7 @@ impl Cut {
             holders,
             log: None,
             sifted: Default::default(),
+            merged_through: Default::default(),
         }
     }
 

@@ -94,6 +94,7 @@ mod tests {
             holders,
             log: None,
             sifted: Default::default(),
+            merged_through: Default::default(),
         };
         with_keys(&rows, &layout, &segment)
     }

@@ -4,7 +4,7 @@
 //! This needs no other rows, for a cell's home and margin contain its children's. And it gives the
 //! same rows in the same order on any machine, so each replica can do it for itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, UInt64Type};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Layout, Places, Segment, Shape, Sifted, Version, Versions};
+use skyweave_ledger::{Layout, Merges, Places, Segment, Shape, Sifted, Version, Versions};
 use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
 use skyweave_store::{Encoded, SegmentId, array_bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -60,6 +60,10 @@ pub struct Recipe {
     /// Set if their catalog has tombstones.
     #[serde(default)]
     pub sifting: Option<Sifting>,
+    /// The merges of objects that are due, which the new segments are to have in their stored ids.
+    /// Among the recipes of one errand, only a catalog's first [lists](Self::list_merges_once) them.
+    #[serde(default)]
+    pub merges: Option<Merges>,
 }
 
 /// One new segment.
@@ -120,6 +124,22 @@ impl Recipe {
         !self.purged.is_empty()
             || self.purged_through.is_some()
             || self.sifting.as_ref().is_some_and(Sifting::has_expired)
+    }
+
+    /// Leaves each catalog's list of merges in only the first of its `recipes`, for it may have megabytes.
+    pub fn list_merges_once(recipes: &mut [Self]) {
+        let mut listed = BTreeSet::new();
+        let all = recipes.iter_mut().filter_map(|recipe| recipe.merges.as_mut());
+        all.filter(|of| !listed.insert((of.owner, of.through)))
+            .for_each(|again| again.all = Arc::default());
+    }
+
+    /// Undoes that.
+    pub fn share_merges(recipes: &mut [Self]) {
+        let mut first = BTreeMap::new();
+        for Merges { owner, through, all, .. } in recipes.iter_mut().flat_map(|of| &mut of.merges) {
+            *all = first.entry((*owner, *through)).or_insert_with(|| all.clone()).clone();
+        }
     }
 
     /// Every segment that following it reads.
@@ -292,7 +312,16 @@ impl Recipe {
                 None => Ok(Arc::new(UInt64Array::from_value(segment.versions.oldest.0, rows)) as _),
             }
         };
-        columns.map(column).collect()
+        let mut arrays = columns.clone().map(column).collect::<Result<Vec<_>>>()?;
+        let objects = layout.column_of_objects().filter(|column| columns.contains(column));
+        if let Some((merges, column)) = self.merges.as_ref().zip(objects) {
+            let versions = self.read(old, number, layout.version()..layout.version() + 1)?;
+            let versions = versions[0].as_primitive::<UInt64Type>();
+            let merges = Merges { applied: segment.merged_through, ..merges.clone() };
+            let ids = &mut arrays[column - columns.start];
+            *ids = merges.corrected(ids, |row| Version(versions.value(row)));
+        }
+        Ok(arrays)
     }
 }
 
@@ -344,6 +373,7 @@ mod tests {
             purged,
             purged_through: None,
             sifting: Default::default(),
+            merges: None,
         };
         let old = Alike(columns, 0.into());
         (recipe.follow(&old).unwrap().remove(0), old.1.get())
@@ -402,6 +432,7 @@ mod tests {
             purged,
             purged_through: None,
             sifting: Default::default(),
+            merges: None,
         };
         assert!(recipe.follow(&Alike(columns, 0.into())).is_err());
     }

@@ -57,6 +57,7 @@ fn log_at(key: u64, home_rows: u32) -> Segment {
         holders,
         log,
         sifted: Default::default(),
+        merged_through: Default::default(),
     }
 }
 

@@ -320,6 +320,9 @@ impl Catalog {
 
     /// Gives up the segments that only versions before `horizon` need.
     pub(crate) fn expire(&mut self, horizon: Version, level: Level) -> Vec<Segment> {
+        if level >= Level::SECOND {
+            self.expire_merges(horizon);
+        }
         if self.retracted.is_empty()
             && self.retention.lapsed().batches == 0
             && !self.has_tombstones()

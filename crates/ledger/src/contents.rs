@@ -184,6 +184,7 @@ mod tests {
             log: None,
             holders: (0..copies).map(|node| state.members.holder(NodeId(node))).collect(),
             sifted: Default::default(),
+            merged_through: Default::default(),
         });
         let origin = Origin { cluster: CLUSTER, version: Version(version) };
         let (catalogs, (last_dropped, quotas, revoked_tokens)) =

@@ -30,6 +30,9 @@ pub(crate) struct ObjectNotes {
     /// did not note it, for they had given one to each of the companion's rows.
     last_number: Option<i64>,
     pub(crate) used_ids: UsedIds,
+    /// If this is set, a catalog's merges up to this version are being written into its segments.
+    #[serde(default)]
+    pub(crate) merges_due: Option<Version>,
 }
 
 impl Catalog {

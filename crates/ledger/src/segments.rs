@@ -10,7 +10,7 @@ use skyweave_sky::{Angle, Cell};
 use skyweave_store::{SegmentId, batch_bytes};
 
 use crate::footprints::{Block, Footprints};
-use crate::{Holders, Logged, Shape, Sifted, Versions};
+use crate::{Holders, Logged, Shape, Sifted, Version, Versions};
 
 /// Some rows of one cell, and of its margin. The segments of a cell share no row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,9 @@ pub struct Segment {
     /// What is known of which of its rows are hidden.
     #[serde(default)]
     pub sifted: Sifted,
+    /// A rewrite has given its rows the objects that the [merges](crate::Merges) up to this version left them.
+    #[serde(default)]
+    pub merged_through: Version,
 }
 
 /// Finds a segment in its index.
@@ -45,9 +48,22 @@ impl Segment {
     /// A segment of a saved result, filed under `point`, that no disk has confirmed yet.
     pub fn saved(id: SegmentId, point: Cell, rows: &RecordBatch) -> Self {
         let (home_rows, bytes) = (rows.num_rows() as u32, batch_bytes(rows) as u64);
-        let (versions, shape, margin_rows, holders, log, sifted) = Default::default();
+        let (versions, shape, margin_rows, holders, log, sifted, merged_through) =
+            Default::default();
         let cell = point;
-        Self { id, cell, versions, shape, home_rows, margin_rows, bytes, holders, log, sifted }
+        Self {
+            id,
+            cell,
+            versions,
+            shape,
+            home_rows,
+            margin_rows,
+            bytes,
+            holders,
+            log,
+            sifted,
+            merged_through,
+        }
     }
 
     /// Whether a last column tells the batches of its rows apart.

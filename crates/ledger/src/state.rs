@@ -1,5 +1,6 @@
 //! The state that the log builds, and the conditions under which each entry takes effect.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
@@ -323,7 +324,9 @@ impl State {
             }
             Decision::Replace(epoch, replacements) => {
                 self.calendar.admit(epoch)?;
+                let owners = BTreeSet::from_iter(replacements.iter().map(|of| of.owner));
                 replacements.into_iter().for_each(|replacement| self.replace(replacement, since));
+                owners.into_iter().for_each(|owner| self.catalogs.forget_merges(owner));
             }
             Decision::Assign(cells, bytes_on_node) => {
                 let vacated = cells.iter().filter_map(|(cell, _)| self.placement.nodes(*cell));

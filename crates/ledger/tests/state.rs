@@ -120,6 +120,7 @@ fn segment(nodes: &[u32]) -> Segment {
         bytes: 50,
         holders: holders(nodes),
         sifted: Default::default(),
+        merged_through: Default::default(),
     }
 }
 

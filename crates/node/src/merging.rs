@@ -54,7 +54,8 @@ type Followed = (Vec<Option<Vec<Made>>>, Vec<(SegmentId, NewSegment)>);
 
 impl StorageNode {
     /// Fetches whichever old segments are not sound on this disk.
-    pub(super) async fn prepare_merges(&self, errand: Errand<Recipe>) -> Result<Merging> {
+    pub(super) async fn prepare_merges(&self, mut errand: Errand<Recipe>) -> Result<Merging> {
+        Recipe::share_merges(&mut errand.items);
         let old = || errand.items.iter().flat_map(Recipe::sources);
         let names = Vec::from_iter(old().map(|segment| segment.id));
         let check = move |store: &Store| Ok(Vec::from_iter(names.iter().map(|&id| store.has(id))));

@@ -6,30 +6,30 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
-use arrow::datatypes::{Int64Type, UInt64Type};
+use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::datatypes::UInt64Type;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Merges, ObjectNumbers, Version};
+use skyweave_ledger::{Merges, ObjectNumbers, Segment, Version};
 use skyweave_store::{IdSet, Outline, SegmentId, Selection};
 
 use crate::unit::slices_of;
 use crate::{Merged, Segments, Side, Slice, Task, Unit};
 
 impl Task {
-    /// Has those `slices` of a side show `merges` that are old enough, if the task reads their objects.
-    pub(crate) fn show_merges(&self, side: Side, merges: &Merges, slices: &mut [Slice]) {
-        if !self.columns_read(side).contains(&merges.column) {
-            return;
-        }
+    /// The `merges` that the rows of a side's `slice` are to show, if it is old enough for any. It is of this `segment`.
+    pub(crate) fn merges_for(
+        &self,
+        (side, slice): (Side, &Slice),
+        segment: &Segment,
+        merges: &Merges,
+    ) -> Option<Box<Merged>> {
         let layout = self.layout(side);
-        for slice in slices.iter_mut().filter(|slice| slice.versions.oldest < merges.through) {
-            let version_column =
-                slice.stored(layout.version(), layout).filter(|_| slice.has_version_column());
-            let merges = slice
-                .stored(merges.column, layout)
-                .map(|column| Merges { column, ..merges.clone() });
-            slice.merged = merges.map(|merges| Box::new(Merged { merges, version_column }));
-        }
+        let column = slice.stored(merges.column, layout);
+        let column = column.filter(|_| segment.lacks_merges_through(merges.through))?;
+        let version_column =
+            slice.stored(layout.version(), layout).filter(|_| slice.has_version_column());
+        let merges = Merges { column, applied: segment.merged_through, ..merges.clone() };
+        Some(Box::new(Merged { merges, version_column }))
     }
 }
 
@@ -102,10 +102,7 @@ fn after_merges(
             numbering.version(numbers.value(row)).unwrap_or_default()
         }
     };
-    // A segment may be from before the column had any value, or its type.
-    let Some(ids) = ids.as_primitive_opt::<Int64Type>() else { return Ok(ids.clone()) };
-    let kept = ids.values().iter().enumerate().map(|(row, &id)| merges.follow(id, version(row)));
-    Ok(Arc::new(Int64Array::new(kept.collect(), ids.nulls().cloned())))
+    Ok(merges.corrected(ids, version))
 }
 
 /// Every duplicate that may have become one of `ids`, however many merges that took.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use skyweave_batch::Area;
-use skyweave_ledger::{Segment, Snapshot, Tombstones};
+use skyweave_ledger::{Merges, Segment, Snapshot, Tombstones};
 use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Radius, Tiling};
 
 use crate::parts::add_nearest_of_mutual;
@@ -195,6 +195,8 @@ impl Plan {
     ) -> Vec<Slice> {
         let snapshot = &self.sources[side as usize];
         let carried = self.task.carried_places().filter(|_| side == Side::Left);
+        let are_read = |merges: &&Merges| self.task.columns_read(side).contains(&merges.column);
+        let merges = snapshot.merges.as_ref().filter(|_| carried.is_none()).filter(are_read);
         let slice = |segment: &Segment| {
             let (versions, keys) = (snapshot.versions_of(segment)?, keys(segment));
             let retracted = snapshot.retracted_among(versions);
@@ -209,18 +211,16 @@ impl Plan {
                 && hiding.is_none()
                 && !tombstones.is_some_and(|all| all.may_hide_some_of(segment))
                 && segment.log.as_ref().is_none_or(|log| log.numbering.void.is_empty());
-            Some(Slice {
+            let slice = Slice {
                 shown: (!is_whole).then(|| Box::new(Shown { versions, retracted, hiding })),
                 keys,
                 places: carried.cloned().or_else(|| snapshot.shapes.places(segment.shape)),
                 ..all_of(segment)
-            })
+            };
+            let merged = merges.and_then(|all| self.task.merges_for((side, &slice), segment, all));
+            Some(Slice { merged, ..slice })
         };
-        let mut slices = Vec::from_iter(segments.filter_map(slice));
-        if let Some(merges) = snapshot.merges.as_ref().filter(|_| carried.is_none()) {
-            self.task.show_merges(side, merges, &mut slices);
-        }
-        slices
+        segments.filter_map(slice).collect()
     }
 }
 

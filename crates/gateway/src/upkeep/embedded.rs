@@ -71,6 +71,7 @@ impl Keeper {
                 log.versions.oldest <= catalog.retention.lapsed_by(horizon).through
                     || later.any(|(at, batch)| at <= horizon && log.versions.contains(batch))
                     || tombstones.as_ref().is_some_and(|all| !all.over(log, None).is_empty())
+                    || catalog.merges_due().is_some_and(|due| log.lacks_merges_through(due))
                     || catalog.is_tombstones() && log.versions.oldest <= horizon
             });
             let enough =

@@ -103,7 +103,17 @@ impl Keeper {
         let (new, sources) = (0..).zip(shares).map(named).unzip();
         let (places, purged, purged_through, sifting) = Default::default();
         let old = logs.clone();
-        let recipe = Recipe { layout, shape, places, old, new, purged, purged_through, sifting };
+        let recipe = Recipe {
+            layout,
+            shape,
+            places,
+            old,
+            new,
+            purged,
+            purged_through,
+            sifting,
+            merges: None,
+        };
 
         // Each step keeps what the last has done, and only its priority may differ.
         let priority = || self.priority_of(due);

@@ -140,6 +140,7 @@ impl Steps {
                 purged,
                 purged_through: None,
                 sifting: Default::default(),
+                merges: None,
             });
             race(
                 peers,
@@ -185,6 +186,7 @@ impl Steps {
                 holders,
                 log,
                 sifted: Default::default(),
+                merged_through: Default::default(),
             }
         };
         let segments = Vec::from_iter(made.iter().map(describe));

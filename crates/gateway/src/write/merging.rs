@@ -42,9 +42,7 @@ async fn pairs_in(mut rows: Rows) -> Result<Vec<(i64, i64)>> {
         };
         pairs.extend(duplicates.values().iter().copied().zip(kept.values().iter().copied()));
         if pairs.len() > MOST_MERGES {
-            return Err(invalid!(
-                "a catalog can have {MOST_MERGES} merged objects in all; name fewer"
-            ));
+            return Err(invalid!("one call can merge {MOST_MERGES} objects; name fewer"));
         }
     }
     pairs.sort_unstable();

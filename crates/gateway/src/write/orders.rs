@@ -225,6 +225,7 @@ fn group<'a>(
             holders,
             log: None,
             sifted: Default::default(),
+            merged_through: Default::default(),
         };
         let chooser = Chooser { cell, own, members: &state.members, is_suspect };
         let stops = chooser.to_complete(Nodes::new(), &[]);

@@ -88,6 +88,10 @@ impl Purging {
 
     async fn found_due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
         let mut due = self.with_retracted_rows(steward, state).await?;
+        if state.catalogs.iter().any(|catalog| catalog.merges_due().is_some()) {
+            let state = state.clone();
+            due.extend(steward.workers.in_background(move || Ok(lacking_merges(&state))).await?);
+        }
         self.has_hidden_rows = state.catalogs.iter().any(Catalog::has_tombstones);
         if self.has_hidden_rows {
             let state = state.clone();
@@ -171,6 +175,16 @@ fn has_lost(part: u64, versions: Versions, last: Version, leaps: &Leaps) -> bool
     let [last, oldest, newest] =
         [last, versions.oldest, versions.newest].map(|of| leaps.place_of(of));
     (last + 1).saturating_sub(oldest).saturating_mul(part) > newest - oldest
+}
+
+/// Some segments that are yet to be given the merges of objects that are due.
+fn lacking_merges(state: &State) -> ToPurge {
+    let due = state.catalogs.iter().filter_map(|catalog| Some((catalog, catalog.merges_due()?)));
+    let each = due.flat_map(|(catalog, due)| {
+        let lacking = catalog.segments.cut().filter(move |of| of.lacks_merges_through(due));
+        lacking.map(|segment| (segment.id, (catalog.id(), segment.cell)))
+    });
+    each.take(MOST_PENDING).collect()
 }
 
 /// The segments that may have rows of a retracted `batch`, at home or in their margins.

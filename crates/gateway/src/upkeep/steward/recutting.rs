@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc::unbounded;
 use futures::{FutureExt, StreamExt};
+use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Decision, NodeId, Replacement, Segment, State, Version};
 use skyweave_protocol::{Errand, Made};
@@ -159,7 +160,8 @@ impl Shift<'_> {
     async fn run(&self, node: NodeId, jobs: &[Arc<Job>]) -> Option<Vec<Option<Vec<Made>>>> {
         let (state, _) = &*jobs.last()?.planned;
         let old = |count| jobs.iter().take(count).flat_map(|job| job.rewrite.recipe.sources());
-        let recipes = jobs.iter().map(|job| job.rewrite.recipe.clone()).collect();
+        let mut recipes = Vec::from_iter(jobs.iter().map(|job| job.rewrite.recipe.clone()));
+        Recipe::list_merges_once(&mut recipes);
         let is_pressing = jobs.iter().any(|job| job.rewrite.is_pressing);
         let errand = Errand { is_pressing, ..errand(state, node, recipes, old(jobs.len())) };
         let (bytes, sent) = (old(jobs.len()).map(|segment| segment.bytes).sum(), Instant::now());
@@ -242,6 +244,7 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
                 holders,
                 log: None,
                 sifted,
+                merged_through: recipe.merges.as_ref().map_or(Version(0), |all| all.through),
             }
         };
     let old = recipe.old.iter().map(Segment::key).collect();
@@ -252,7 +255,6 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
 mod tests {
     use arrow::array::{ArrayRef, Float64Array, RecordBatch};
     use arrow::datatypes::Schema;
-    use skyweave_batch::Recipe;
     use skyweave_ledger::{Entry, Layout, Member, Position};
     use skyweave_sky::Cell;
     use skyweave_store::{DiskId, SegmentId, fresh_id};
@@ -298,6 +300,7 @@ mod tests {
             purged,
             purged_through: None,
             sifting: Default::default(),
+            merges: None,
         };
         let rewrite = Rewrite {
             owner: skyweave_ledger::OwnerId(1),

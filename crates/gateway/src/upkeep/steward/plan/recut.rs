@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use skyweave_batch::{Recipe, Sifting};
-use skyweave_ledger::{NodeId, Nodes, Owner, OwnerId, Segment, Shape, State, Version};
+use skyweave_ledger::{
+    Catalog, Merges, NodeId, Nodes, Owner, OwnerId, Segment, Shape, State, Version,
+};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{SegmentId, StagingId};
 
@@ -163,7 +165,11 @@ pub(in crate::upkeep::steward) fn recut(
         let will_do = |segment: &&Segment| {
             let is_early = segment.versions.newest <= scope.settled;
             let is_small = segment.bytes <= LARGEST_MERGED_IN_USE;
+            // Expired tombstones are about to go. A copy would outlast them, in a pack that counts as purged.
+            let is_spent = owner.catalog.is_some_and(Catalog::is_tombstones)
+                && segment.versions.newest <= state.calendar.horizon;
             (scope.only.is_none() || (is_early && (is_small || to_purge.contains_key(&segment.id))))
+                && !is_spent
                 && scene.can_rewrite(segment)
         };
         for kind in sorter.kinds(owner.segments.cut_for(cell).filter(will_do)) {
@@ -243,11 +249,16 @@ pub(super) fn recipe(
         purged: Vec::new(),
         purged_through: None,
         sifting,
+        merges: None,
     };
     if let Some(catalog) = owner.catalog {
         let lapsed = catalog.retention.lapsed_by(state.calendar.horizon).through;
         recipe.purged_through = Some(lapsed).filter(|&last| recipe.versions().oldest <= last);
         recipe.purged = catalog.retracted_by(state.calendar.horizon, recipe.versions());
+        let due = catalog.merges_due().filter(|&due| old.iter().any(|of| of.versions.oldest < due));
+        // Its catalog's last merge may be earlier, but the new segments are to say that they have them all.
+        recipe.merges =
+            due.and_then(|through| Some(Merges { through, ..catalog.merges_by(through)? }));
     }
     (recipe, Share { rewrites: 1, bytes, overhead_bytes })
 }

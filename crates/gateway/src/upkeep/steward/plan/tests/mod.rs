@@ -99,6 +99,7 @@ impl Scene {
                 bytes: rows * bytes_per_row,
                 holders,
                 sifted: Default::default(),
+                merged_through: Default::default(),
             }
         };
         let schema =
