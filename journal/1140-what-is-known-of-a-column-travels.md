@@ -29,7 +29,7 @@ A comment breaks pandas, and its absence can give a wrong match. So this is a re
 | A comment for any angle that is not in arcseconds | Nearly every export of Gaia has a parallax, and `l` and `b`. |
 | **A comment beside a position, for a small angle that is no parallax, and for degrees under a name such as `err` or `size`** | Chosen. Gaia's errors need none, because their names are refused anyway. |
 
-A separation from `distance(...)` gets no mark, because the commonest query in ADQL would then have a comment. TAP's CSV has none at all.
+A separation from `distance(...)` is declared to be in degrees. One that is scaled to arcminutes gets no mark, because a common query would then have a comment. TAP's CSV has none at all.
 
 ## What failed
 

@@ -175,6 +175,17 @@ def test_a_computed_error_is_in_doubt_unless_it_is_in_arcseconds(
     assert as_error(store, table, "err" if is_in_arcsec else "err:mas") == [1, 2]
 
 
+def test_a_distance_is_not_taken_for_a_radius_in_arcseconds(store):
+    def sized(size):
+        measured = "SELECT *, distance(ra, dec, 30, 6 / 3600.0) AS d FROM t"
+        return store.sql(f"SELECT *, {size} AS size FROM ({measured})", tables={"t": row()})
+
+    assert as_radius(store, sized("d"), "size") == [1, 2]
+    assert as_radius(store, sized("3600 * d"), "size") == [1, 2]
+    with pytest.raises(InvalidInput, match="'size:deg'"):
+        as_radius(store, sized("2 * d"), "size")
+
+
 def test_a_union_does_not_mix_two_units(store):
     tables = {"a": declared("Jy", flux=2.0), "b": declared("mJy", flux=40.0)}
     union = (

@@ -37,6 +37,11 @@ impl Doubt {
         Self { columns: Vec::new(), is_in_degrees: Some(is_in_degrees) }
     }
 
+    /// Whether it has a separation in degrees that has not been converted.
+    pub(super) fn has_distance(&self) -> bool {
+        self.is_in_degrees == Some(true)
+    }
+
     pub(super) fn is_any(&self) -> bool {
         !self.columns.is_empty()
     }

@@ -89,7 +89,9 @@ impl Units {
 
     /// The kinds of unit that it is in, if it would not be right as an error, a radius or a motion with no unit.
     pub fn other_units(&self) -> impl Iterator<Item = Topic> {
-        self.terms.iter().filter_map(Term::other_unit)
+        let of_distance = self.doubt.has_distance().then_some(Topic::ErrorsInDegrees);
+        let is_angle = self.terms.iter().any(Term::is_angle);
+        self.terms.iter().filter_map(Term::other_unit).chain(of_distance.filter(|_| is_angle))
     }
 
     /// Its value, if it is a constant.

@@ -6,7 +6,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 use skyweave_batch::{
     Marks, RemarkedUnits, check_degrees, check_frame, check_implied_frame,
-    check_range_is_not_in_doubt, check_remarked_frame, implied_frame,
+    check_range_is_not_in_doubt, check_remarked_frame, implied_frame, in_unit,
 };
 use skyweave_error::invalid;
 use skyweave_query::{SkyFunction, carry, is_unitless, keeps_unit, operator_of};
@@ -93,7 +93,12 @@ pub(super) fn marks_after(
         }
         (E::ScalarFunction(call), _) if SkyFunction::of(&call.func).is_some() => {
             check_placed(positions_in(operation, operands))?;
-            Marks::default()
+            // As a radius or an error with no unit, a distance would be taken for arcseconds.
+            let degrees = in_unit(&Field::new("", DataType::Float64, true), "deg");
+            match SkyFunction::of(&call.func) {
+                Some(SkyFunction::Distance) => Marks::of(&degrees).vouched_for(),
+                _ => Marks::default(),
+            }
         }
         (E::ScalarFunction(call), _) => of_call(call.name(), operands),
         (E::AggregateFunction(call), _) => {
