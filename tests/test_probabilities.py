@@ -431,3 +431,25 @@ def test_a_condition_weighs_a_sparse_catalog_as_if_it_had_only_those_rows(sky, n
         )
     )
     assert len(alone) > 250 and tested == pytest.approx(alone)
+
+
+def test_a_receipt_with_a_prior_stays_readable_once_its_catalog_is_merged(tmp_path):
+    random = np.random.default_rng(1)
+
+    def rows(first, count, ra, dec, width):
+        offsets = random.uniform(-width, width, (2, count))
+        return {"id": first + np.arange(count), "ra": ra + offsets[0], "dec": dec + offsets[1]}
+
+    field, few = rows(0, 100, 10, 20, 0.1), rows(5000, 6, 200.05, -30.05, 0.002)
+    top = few["dec"].argmax()
+    visit = {"id": [1], "ra": [few["ra"][top]], "dec": [few["dec"][top] + 2.7 / 3600]}
+    wanted = {"ref": Match(5, prior=Prior(0.5))}
+    with skyweave.open(tmp_path) as sky:
+        # A catalog's first batch gets a segment of its own, which is seldom merged.
+        sky.ingest("ref", rows(9000, 1, 10, 20, 0.1), error=0.5)
+        sky.ingest("ref", {name: np.r_[field[name], few[name]] for name in field}, error=0.5)
+        first = sky.ingest("night", visit, key="visit", error=0.5, match=wanted).matches["ref"]
+        for number in range(1, 140):
+            sky.ingest("ref", rows(10_000 * number, 1, 10, 20, 0.1), error=0.5)
+        assert sky.receipt("night", "visit").matches["ref"] == first
+    assert first.num_rows > 0

@@ -114,7 +114,8 @@ pub struct Snapshot {
     pub versions: Versions,
     /// and none of these.
     pub retracted: Stretches,
-    /// No more rows than this count, if that is known. It is exact for a whole catalog's latest version.
+    /// No more rows than this count, if that is known. It is exact for a whole catalog, at any
+    /// version whose totals are at hand.
     pub most_rows: Option<u64>,
     /// Where each segment has the columns.
     pub shapes: Shapes,
@@ -351,10 +352,8 @@ impl Catalogs {
     /// The rows of `catalog` at `version`.
     pub fn rows_at(&self, catalog: &Catalog, version: Version) -> Snapshot {
         // Without tombstones, the latest totals are the greatest.
-        let totals = match catalog.has_tombstones() {
-            true => catalog.totals_at(version).ok(),
-            false => Some(catalog.totals()),
-        };
+        let greatest = || (!catalog.has_tombstones()).then(|| catalog.totals());
+        let totals = catalog.totals_at(version).ok().or_else(greatest);
         Snapshot {
             segments: catalog.segments.clone(),
             versions: Versions::through(version),
@@ -391,7 +390,7 @@ impl Catalogs {
             segments: segments.cloned().collect(),
             versions: Versions::only(batch.version),
             retracted: Stretches::default(),
-            most_rows: None,
+            most_rows: Some(batch.fingerprint.rows),
             shapes: catalog.shapes.clone(),
             tombstones: self.tombstones_at(catalog, version),
             merges: catalog.merges_by(version),

@@ -359,6 +359,18 @@ fn an_attempt_is_outdated_by_a_catalog_to_match_that_its_sender_cannot_have_know
 }
 
 #[test]
+fn a_snapshot_knows_how_many_rows_its_version_had() {
+    let mut cluster = Cluster::new();
+    for key in ["0", "1", "2"] {
+        cluster.commit(key);
+    }
+    replace(&mut cluster, "3", 0..2);
+    let catalogs = &cluster.0.catalogs;
+    let rows = |at| catalogs.rows_at(catalogs.get("stars").unwrap(), Version(at)).most_rows;
+    assert_eq!([1, 2, 3, 4].map(rows), [1, 2, 3, 2].map(Some));
+}
+
+#[test]
 fn batches_that_are_retracted_in_a_row_are_one_stretch_but_only_from_then_on() {
     let mut cluster = Cluster::new();
     for key in ["f", "e", "d", "c", "b", "a"] {

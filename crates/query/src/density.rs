@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use skyweave_ledger::Segment;
-use skyweave_sky::{Cell, Crowding, Prior};
+use skyweave_sky::{Cell, Prior};
 
 use crate::{Plan, Side, Slice, Usage};
 
@@ -76,20 +76,16 @@ impl Plan {
                 }
             }
         }
-        widening.table_rows = self.count_right_rows(Crowding::MOST_ROWS_OF_TINY_FIELDS);
+        widening.table_rows = self.count_right_rows();
         widening.counts_far_with_a_condition = true;
         right[0].usage = Some(Arc::new(Usage::Widened(widening)));
     }
 
-    /// About how many right rows there are, or any number above `most` if they are more.
-    fn count_right_rows(&self, most: u64) -> u64 {
-        let (right, mut rows) = (&self.sources[Side::Right as usize], 0);
-        for segment in right.segments.iter() {
-            rows += right.estimate_rows(segment).min(segment.committed_rows().into());
-            if rows > most {
-                break;
-            }
-        }
-        rows.min(right.most_rows.unwrap_or(rows))
+    /// How many rows the right table has. This decides whether a match is refused, so it must not
+    /// depend on how the rows have been merged into segments since. Only an upload's are added up.
+    pub(crate) fn count_right_rows(&self) -> u64 {
+        let right = &self.sources[Side::Right as usize];
+        let each = right.segments.iter().filter(|segment| right.may_show(segment));
+        right.most_rows.unwrap_or_else(|| each.map(|of| u64::from(of.committed_rows())).sum())
     }
 }

@@ -39,9 +39,10 @@ impl Plan {
     /// Refuses a match with no radius if its right side is too large.
     pub fn check_size(&self) -> Result<()> {
         let rows = || {
-            let segments = self.sources[Side::Right as usize].segments.iter();
-            let segments = segments.filter(|segment| segment.sifted.gone_by.is_none());
-            segments.map(|segment| u64::from(segment.home_rows)).sum::<u64>()
+            // A condition on the ids may have left out most of the table's batches.
+            let right = &self.sources[Side::Right as usize];
+            let segments = right.segments.iter().filter(|segment| right.may_show(segment));
+            segments.map(|of| u64::from(of.home_rows)).sum::<u64>().min(self.count_right_rows())
         };
         if self.task.binding().has_no_radius() && rows() > MOST_RIGHT_ROWS {
             return Err(invalid!(

@@ -132,7 +132,7 @@ pub struct Crowding {
 
 impl Crowding {
     /// A table with more rows is taken for a survey, and never for [tiny fields](Self::tiny_field).
-    pub const MOST_ROWS_OF_TINY_FIELDS: u64 = 4000;
+    const MOST_ROWS_OF_TINY_FIELDS: u64 = 4000;
 
     /// That of the rows with these `keys`, which are all in `pixel`. If they are few, it may `count`
     /// the rows of the pixels that contain this one, as far as the `coarsest_order`.
