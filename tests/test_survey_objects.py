@@ -445,3 +445,49 @@ def test_expired_merges_are_written_into_the_detections_and_make_room_for_more(t
         assert column(sky, "sources", "object_id", at=kept) == [0, 1, 3, None]
         sky.merge_objects("sources", {1: 4})
         assert column(sky, "sources", "object_id") == [0, 4, 4, None]
+
+
+def test_a_plain_visit_between_the_parts_of_a_seed_keeps_its_tallies(sky, name):
+    def part(index):
+        rows = stars(20 + index, first_id=50 * (1 + index))
+        return sky.ingest(f"{name}@objects", rows, key="seed", part=(index, 2))
+
+    part(0)
+    sky.ingest(name, stars(5), associate=1.0)
+    whole = part(1)
+    sky.ingest(name, stars(20, 21, first_id=2), associate=1.0)
+    assert part(0).version == whole.version
+    assert column(sky, f"{name}@objects", "detections") == [1, 1, 1]
+
+
+def test_no_object_is_founded_beside_a_history_whose_first_ids_were_not_noted(sky, name):
+    def part(index, ids):
+        rows = stars(20 + index, first_id=index, object_id=ids)
+        sky.ingest(name, rows, key="history", part=(index, 2), evolve=True)
+
+    def visit():
+        return sky.ingest(name, stars(5, first_id=9), associate=1.0, evolve=True)
+
+    part(0, np.array([2], "i4"))
+    with pytest.raises(InvalidInput, match="retract that load"):
+        visit()
+    part(1, np.array([1], "i8"))
+    with pytest.raises(InvalidInput, match="rows without objects"):
+        visit()
+
+
+def test_a_merge_beside_a_seed_leaves_its_new_column_free_to_widen(sky, name):
+    def seed(catalog, first_id, *ra, **columns):
+        return sky.ingest(f"{catalog}@objects", stars(*ra, first_id=first_id, **columns))
+
+    with ThreadPoolExecutor(2) as pool:
+        for catalog in (f"{name}_{number}" for number in range(8)):
+            seed(catalog, 1, 10, 10)
+            calls = [
+                pool.submit(seed, catalog, 3, 10, flux=[5]),
+                pool.submit(sky.merge_objects, catalog, {2: 1}),
+            ]
+            for call in calls:
+                call.result()
+            seed(catalog, 4, 10, flux=[5.5])
+            assert column(sky, f"{catalog}@objects", "flux") == [None, 5, 5.5]

@@ -400,6 +400,18 @@ pub fn fit(
         Some(load) => {
             let old = Columns { layout: &load.layout, seen: &load.shapes.seen };
             fit.load = amendment(old, &layout, &seen);
+            // The highest object of a load is known only if that of every part is.
+            if load.has_unnoted_objects() {
+                catalogs.check_history_is_noted(name, Some(key))?;
+                fit.highest_object = None;
+            } else if layout.column_of_objects().is_some()
+                && highest_object.is_none()
+                && commit.fingerprint.rows > 0
+            {
+                return Err(Error::unavailable(format!(
+                    "another part has given load '{key}' a column of objects meanwhile; send this one again"
+                )));
+            }
         }
         // The load of a whole batch matters only if it is to become the catalog.
         None if commit.part.is_none() && catalog.is_some() => {}

@@ -93,6 +93,15 @@ impl Load {
         2 * self.parts.len() * size_of::<(u32, Version, Fingerprint, Shape)>()
     }
 
+    /// Whether it has rows whose highest object was not noted: their column of objects did not have
+    /// 64 bits, or they were stored by release 0.5.
+    pub fn has_unnoted_objects(&self) -> bool {
+        let column = self.layout.schema.fields().find(crate::OBJECT_ID);
+        column.is_some_and(|(at, field)| at != self.layout.id && !field.data_type().is_null())
+            && self.highest_object.is_none()
+            && self.parts.values().any(|(_, part, _)| part.rows > 0)
+    }
+
     /// That of all the parts that are in.
     pub fn fingerprint(&self) -> Fingerprint {
         self.parts.values().map(|(_, part, _)| *part).sum()

@@ -5,7 +5,7 @@
 //! goes by where they are. Only the ids that it did not find go by their range.
 
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
 
 use crate::{
     Commit, Ids, Placing, Spots, State, Version, governing_name, is_companion, objects_changed,
@@ -44,11 +44,7 @@ impl State {
     pub fn check_edit_holds(&self, (name, key): (&str, &str), edit: &ObjectEdit) -> Result<()> {
         let (catalogs, since) = (&self.catalogs, edit.looked_at);
         let companion = catalogs.get(name);
-        if catalogs.is_seeded_with_tallies(name) != edit.is_tallied {
-            return Err(Error::outdated(format!(
-                "'{name}' was begun meanwhile with other columns; send the table again"
-            )));
-        }
+        catalogs.check_tallies(name, edit.is_tallied)?;
         let is_disturbed = companion.zip(edit.found_at.as_ref()).is_some_and(|(objects, spots)| {
             // A first visit settles the placing, wherever it is.
             edit.placing.is_some_and(|placing| placing != objects.placing())

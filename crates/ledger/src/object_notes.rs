@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Result, invalid};
+use skyweave_error::{Error, Result, invalid};
 
 use crate::used_ids::UsedIds;
 use crate::{
@@ -112,6 +112,44 @@ impl Catalogs {
     /// Whether the rows of a seed of the companion `name` are to have tallies.
     pub fn is_seeded_with_tallies(&self, name: &str) -> bool {
         self.get(name).is_none_or(Catalog::is_tallied)
+    }
+
+    /// Succeeds if rows that were made with tallies, or without, are still right for the companion `name`.
+    pub fn check_tallies(&self, name: &str, is_tallied: bool) -> Result<()> {
+        if self.is_seeded_with_tallies(name) != is_tallied {
+            return Err(Error::outdated(format!(
+                "'{name}' was begun meanwhile with other columns; send the table again"
+            )));
+        }
+        Ok(())
+    }
+
+    /// The rules that a visit to the catalog `name` goes by, if it has `asked` for these. With none, it
+    /// begins a companion without tallies. That would not fit a seed whose first parts are in.
+    pub fn rules_for_visit(
+        &self,
+        name: &str,
+        asked: Option<&Arc<ObjectRules>>,
+    ) -> Option<Arc<ObjectRules>> {
+        let is_being_seeded = || {
+            self.companion(name, self.version).is_none()
+                && self.loads_of(&crate::companion_name(name)).next().is_some()
+        };
+        asked.cloned().or_else(|| is_being_seeded().then(Arc::default))
+    }
+
+    /// Refuses the first objects of `name` while it is loading a history whose ids are not known, and
+    /// a part of such a history once it has objects. `key` is that of the part, if it is one.
+    pub fn check_history_is_noted(&self, name: &str, key: Option<&str>) -> Result<()> {
+        let has_objects = self.companion(name, self.version).is_some();
+        let mut loads = self.loads_of(name).filter(|((_, own), load)| {
+            key.map_or(!has_objects, |key| has_objects && key == own) && load.has_unnoted_objects()
+        });
+        loads.next().map_or(Ok(()), |((_, key), _)| {
+            Err(invalid!(
+                "catalog '{name}' cannot have both objects and the unfinished load '{key}', whose first '{OBJECT_ID}' were not 64-bit integers or were stored by release 0.5; retract that load, and send all its parts again with 64-bit integers"
+            ))
+        })
     }
 
     /// Succeeds if `name` can have objects, because it has them already or all its rows name one.

@@ -19,7 +19,7 @@ use crate::name_hints::Sought;
 use crate::table_weight::LEAST_TABLE_BYTES;
 use crate::verdicts::{Judging, Progress};
 use crate::{
-    Batch, Catalog, Catalogs, Commit, Fingerprint, Hidden, IdList, Ids, Layout, ObjectRules,
+    Batch, Catalog, Catalogs, Commit, Fingerprint, Hidden, IdList, Ids, Layout, Level, ObjectRules,
     Outcome, OwnerId, Publish, Segment, Shape, Spots, Staged, State, Time, Verdict, Version,
 };
 
@@ -398,6 +398,11 @@ impl State {
             self.check_has_reached(commit.as_of).map_err(alone)?;
         }
         self.catalogs.check_may_associate(name, new.rules.as_ref()).map_err(alone)?;
+        if self.level >= Level::SECOND
+            && self.catalogs.rules_for_visit(name, new.rules.as_ref()) != new.rules
+        {
+            return Err(objects_changed());
+        }
         let log = match &entry.rows {
             Staged::Log(log) => Some(log),
             Staged::Cells(_) => None,

@@ -257,7 +257,8 @@ impl Writer {
             }
             None => None,
         };
-        let (radius, rules, column) = (asked.radius, asked.rules().cloned(), *column);
+        let rules = state.catalogs.rules_for_visit(catalog, asked.rules());
+        let (radius, column) = (asked.radius, *column);
         let companion = state.catalogs.companion(catalog, state.version());
         let none = match companion {
             Some(objects) => StoredObjects::none(&objects.layout, objects.is_tallied()),

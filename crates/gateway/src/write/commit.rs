@@ -11,7 +11,7 @@ use skyweave_ledger::{
     Association, Commit, Entry, Fingerprint, Fit, IdList, NewObjects, Outcome, Publish, Segment,
     Staged, State, Target, columns_changed,
 };
-use skyweave_protocol::{Ingest, Stopwatch};
+use skyweave_protocol::{Ingest, Stopwatch, Withdraws};
 use skyweave_store::Epoch;
 
 use super::Writer;
@@ -102,6 +102,11 @@ impl<'a> Pending<'a> {
         {
             return Err(columns_changed(catalog));
         }
+        // A merge has no values of its own, even in columns that were added after it began.
+        let width = state.catalogs.layout_of(catalog, target)?.key();
+        let none =
+            (self.ingest.withdraws == Withdraws::Duplicates).then(|| Noted::of_all(width, []));
+        let seen = none.as_ref().unwrap_or(seen);
         let fit =
             skyweave_batch::fit(&state.catalogs, (catalog, target), commit, seen, *may_evolve)?;
         Ok(Fit { lookup, ..fit })
@@ -185,7 +190,10 @@ impl Writer {
         let rows = Staged::Cells(segments.to_vec());
         let entry = entry_of(staging, (&ingest.catalog, target), rows, vec![commit.clone()]);
         // Only a batch with no rows asks for objects and comes this way.
-        let none = |asked: Association| NewObjects::none(asked.rules().cloned(), ingest.as_of);
+        let none = |asked: Association| {
+            let catalogs = self.view.roster.ledger.known().catalogs;
+            NewObjects::none(catalogs.rules_for_visit(&ingest.catalog, asked.rules()), ingest.as_of)
+        };
         let entry = Publish { epoch, objects: ingest.association().map(none), ..entry };
         let published = Box::pin(self.publish(staging, entry)).await;
         stopwatch.lap("commit");

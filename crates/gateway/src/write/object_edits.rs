@@ -175,6 +175,10 @@ impl Writer {
             batch.target =
                 attempt.rows.as_ref().map_or(&batch.target, |(_, target)| target).clone();
             batch.commit.fit = Some(self.fit(&batch).await?);
+            // Only the last part of a load has an edit, by which the ledger would check this.
+            if let Edit::Seed(_, tallies) = &edit {
+                self.view.roster.ledger.known().catalogs.check_tallies(name, tallies.is_tallied)?;
+            }
             let route = attempt.rows.as_ref().map_or(&route, |(own, _)| own);
             let Route::Alone { staging, segments, epoch, .. } = route else {
                 return Err(Error::internal("objects are staged for a group"));

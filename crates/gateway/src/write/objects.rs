@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef, UInt64Type};
 use futures::stream::StreamExt;
 use skyweave_batch::{Intake, columns_of_rules};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Layout, OBJECT_ID, OWN_KEY_PREFIX, State, is_companion};
+use skyweave_ledger::{Layout, OBJECT_ID, OWN_KEY_PREFIX, State, governing_name, is_companion};
 use skyweave_protocol::{Heading, Ingest, Objects, Rows};
 use skyweave_sky::Radius;
 
@@ -46,6 +46,9 @@ pub(super) fn check_arguments(ingest: &Ingest) -> Result<()> {
 /// Succeeds if the catalog of `ingest`, with its objects or without, may take a new batch with this `heading`.
 pub(super) fn check_heading(state: &State, ingest: &Ingest, heading: &Heading) -> Result<()> {
     let (catalogs, name) = (&state.catalogs, &ingest.catalog);
+    if is_companion(name) || ingest.associate.is_some() {
+        catalogs.check_history_is_noted(governing_name(name), None)?;
+    }
     match ingest.association() {
         Some(asked) => catalogs.check_may_associate(name, asked.rules()),
         None => (catalogs.check_may_take(name, false)).or_else(|refusal| {
