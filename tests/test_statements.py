@@ -76,3 +76,32 @@ def test_a_statement_keeps_its_version_and_can_ask_an_older_one(sky, name):
 def test_sql_refuses(sky, argument, value):
     with pytest.raises(skyweave.InvalidInput, match=rf"\b{argument}\b.* is .*; "):
         sky.sql(**{"text": "SELECT 1", argument: value})
+
+
+@pytest.mark.parametrize("keys", ["band, band, mag", "band, CAST(band AS BIGINT) DESC, mag"])
+def test_a_repeated_sort_key_does_not_hide_the_next(sky, keys):
+    ids = range(40)
+    rows = {"id": ids, "band": [it % 3 for it in ids], "mag": [(it + 5) * 7 % 40 for it in ids]}
+    order = sorted(ids, key=lambda it: (rows["band"][it], rows["mag"][it]))
+    firsts = [next(it for it in order if it % 3 == band) for band in range(3)]
+    for text, wanted in {
+        f"SELECT first_value(id ORDER BY {keys}) FROM t": order[:1],
+        f"SELECT last_value(id ORDER BY {keys}) FROM t": order[-1:],
+        f"SELECT array_agg(id ORDER BY {keys}) FROM t": [order],
+        f"SELECT DISTINCT ON (band) id FROM t ORDER BY {keys}": firsts,
+        f"SELECT first_value(id ORDER BY {keys}) FROM t GROUP BY band ORDER BY band": firsts,
+    }.items():
+        assert sky.sql(text, tables={"t": rows}).to_arrow().column(0).to_pylist() == wanted, text
+
+
+@pytest.mark.parametrize("kind", [pa.time32("s"), pa.time32("ms"), pa.time64("us")], ids=str)
+def test_times_of_day_are_compared_in_any_unit(sky, kind):
+    rows = {"id": [1, 2], "ut": pa.array([3 * 3600, 23 * 3600], pa.time32("s")).cast(kind)}
+    for test in [
+        "ut > TIME '12:00:00'",
+        "ut IN (TIME '23:00:00', TIME '03:00:00.0000001')",
+        "ut BETWEEN TIME '04:00:00' AND TIME '23:00:00'",
+        "TIME '23:00:00' = ut",
+    ]:
+        found = sky.sql(f"SELECT id FROM t WHERE {test}", tables={"t": rows}).to_arrow()
+        assert found["id"].to_pylist() == [2], test

@@ -192,3 +192,18 @@ def test_arrows_own_flight_client_can_run_a_query(cluster):
     with flight.connect(addresses(cluster)[0], tls_root_certs=authority) as client:
         [endpoint] = client.get_flight_info(query, login).endpoints
         assert client.do_get(endpoint.ticket, login).read_all().to_pydict() == {"x": [1]}
+
+
+def test_a_bound_number_chooses_the_rows_that_its_value_does(sky, cursor, name):
+    mag = pa.array([17.3], pa.float32())
+    sky.ingest(name, {"id": [2**62 + 1], "ra": [1.0], "dec": [1.0], "mag": mag})
+    for test, value, count in [
+        ("mag >= ?", decimal.Decimal("17.3"), 1),
+        ("mag IN (?)", decimal.Decimal("17.30"), 1),
+        ("-mag = ?", decimal.Decimal("-17.3"), 1),
+        ("id >= ?", 2.0**62, 1),
+        ("id <= ?", 2.0**62, 0),
+        ("-id <= ?", -(2.0**62), 1),
+        ("id = ?", decimal.Decimal(f"{2**62 + 1}.0"), 1),
+    ]:
+        assert table(cursor, f"SELECT id FROM {name} WHERE {test}", [value]).num_rows == count, test

@@ -94,6 +94,17 @@ pub fn types_to_mix_in(types: &[DataType]) -> Result<Vec<DataType>> {
     {
         return Ok(vec![TIME_BESIDE_DATE; types.len()]);
     }
+    let is_time_of_day =
+        |of: &DataType| matches!(unpacked(of), DataType::Time32(_) | DataType::Time64(_));
+    let mut times = types.iter().filter(|of| is_time_of_day(of));
+    // DataFusion finds no type for times of day in different units.
+    if times.next().is_some_and(|first| times.any(|other| other != first)) {
+        let finest = |own: &DataType| match is_time_of_day(own) {
+            true => DataType::Time64(TimeUnit::Nanosecond),
+            false => own.clone(),
+        };
+        return Ok(types.iter().map(finest).collect());
+    }
     Ok(type_beside_dates(types).map_or_else(|| types_to_meet_in(types), |of| vec![of; types.len()]))
 }
 

@@ -21,7 +21,7 @@ use crate::{is_long, unpacked};
 pub const NAMED: &str = "named";
 
 /// From here on, a double cannot hold every integer.
-pub(crate) const FIRST_ROUNDED: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+pub const FIRST_ROUNDED: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// Gives the constants among `values` the precision of the first, with which the others are compared.
 /// If that is a constant itself, it gets the precision that the others share.
@@ -198,6 +198,34 @@ pub(crate) fn count_digits(number: &str) -> (usize, usize) {
 
 /// Makes a decimal of each compared constant that has more digits than the parser's double would keep.
 pub fn keep_written_digits(syntax: &mut impl VisitMut) {
+    replace_compared(syntax, |value| plain_digits(value).and_then(as_decimal_if_long));
+}
+
+/// Makes a plain constant of each compared `DECIMAL '17.3'`, which is how a decimal is bound, if a
+/// double keeps its digits. It then takes the precision of its column as 17.3 does.
+pub fn untype_compared_decimals(syntax: &mut impl VisitMut) {
+    replace_compared(syntax, |value| {
+        let Sql::TypedString(typed) = value else { return None };
+        let ast::DataType::Decimal(ast::ExactNumberInfo::PrecisionAndScale(_, scale)) =
+            typed.data_type
+        else {
+            return None;
+        };
+        let text = typed.value.clone().into_string()?;
+        let digits = text.strip_prefix('-').unwrap_or(&text);
+        let (whole, places) = digits.split_once('.')?;
+        let is_plain =
+            [whole, places].iter().all(|it| it.bytes().all(|byte| byte.is_ascii_digit()));
+        let is_short = whole.len() + places.trim_end_matches('0').len() <= f64::DIGITS as usize;
+        let number = Sql::value(Value::Number(digits.to_owned(), false));
+        (is_plain && is_short && places.len() as i64 <= scale).then(|| match digits == text {
+            true => number,
+            false => Sql::UnaryOp { op: UnaryOperator::Minus, expr: number.into() },
+        })
+    });
+}
+
+fn replace_compared(syntax: &mut impl VisitMut, replacement: impl Fn(&Sql) -> Option<Sql>) {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     let Continue(()) = visit_expressions_mut(syntax, |test| {
         let compared: Vec<&mut Sql> = match test {
@@ -212,8 +240,8 @@ pub fn keep_written_digits(syntax: &mut impl VisitMut) {
             _ => Vec::new(),
         };
         for value in compared {
-            if let Some(exact) = plain_digits(value).and_then(as_decimal_if_long) {
-                *value = exact;
+            if let Some(other) = replacement(value) {
+                *value = other;
             }
         }
         Continue::<Infallible>(())

@@ -83,7 +83,9 @@ pub use coercion::{
     coerce, coerce_with, give_comparable_types, take_constants_for_dates, types_to_compare_in,
     types_to_mix_in, unpacked,
 };
-pub use constants::{NAMED, keep_written_digits, plain_digits};
+pub use constants::{
+    FIRST_ROUNDED, NAMED, keep_written_digits, plain_digits, untype_compared_decimals,
+};
 pub use declared_times::{keep_declared, sort_by_time};
 pub use durations::any_abs;
 pub use effort::Efforts;

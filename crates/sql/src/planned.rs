@@ -25,6 +25,7 @@ use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Reply, Want};
 use skyweave_query::{
     Language, Statement, Task, broke, carry, execute_paced, explain, keep_written_digits, relabel,
+    untype_compared_decimals,
 };
 use skyweave_sky::{Key, Region};
 
@@ -234,6 +235,7 @@ fn as_written(
     exact::name_subqueries_in_sorts(&mut statement).map_err(carry)?;
     exact::select_hidden_sort_keys(&mut statement).map_err(carry)?;
     exact::name_subqueries_apart(&mut statement);
+    untype_compared_decimals(&mut statement);
     exact::name_apart(&mut statement);
     exact::sign_ranks(&mut statement);
     keep_written_digits(&mut statement);

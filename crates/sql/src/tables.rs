@@ -19,7 +19,7 @@ use skyweave_store::Lazy;
 
 use crate::Context;
 use crate::cells::Scan;
-use crate::exact::{GroupedSorts, NAMED, Named, RANGE_KEY};
+use crate::exact::{GroupedSorts, NAMED, Named, RANGE_KEY, TimesOfDay};
 use crate::guard::{Checkpoint, WatchedTables};
 use crate::listing::listing;
 use crate::uniqueness::ForgetUniqueness;
@@ -56,6 +56,7 @@ static FUNCTIONS: Lazy<Functions> = Lazy::new(|| {
     let (windows, mut planners) =
         (Defaults::default_window_functions(), Defaults::default_expr_planners());
     planners.push(Arc::new(GroupedSorts));
+    planners.push(Arc::new(TimesOfDay));
     Functions { scalars, aggregates, windows, planners }
 });
 

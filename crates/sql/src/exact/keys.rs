@@ -1,17 +1,18 @@
 //! Sorts, joins, groups and windows that take a NaN for a null, and sums that do not wrap round.
 
+use std::collections::HashSet;
 use std::mem::{replace, take};
 use std::sync::Arc;
 
 use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, IntervalUnit,
 };
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinConstraint, Result, ScalarValue};
 use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Sort, SortExpr, Window,
+    Aggregate, Cast, Expr, ExprSchemable, LogicalPlan, Projection, Sort, SortExpr, TryCast, Window,
     WindowFunctionDefinition, cast, ident, lit,
 };
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -73,6 +74,26 @@ fn order(keys: &mut [SortExpr], schema: &DFSchema) -> Result<()> {
     })
 }
 
+/// DataFusion would drop a repeated key from an aggregate's order, but not from the columns that it
+/// compares. By then a cast to a value's own type is gone too.
+fn each_once(keys: Vec<SortExpr>, schema: &DFSchema) -> Result<Vec<SortExpr>> {
+    let uncast = |value| match value {
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })
+            if expr.get_type(schema)? == *field.data_type() =>
+        {
+            Ok(Transformed::yes(*expr))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    let (mut known, mut kept) = (HashSet::new(), Vec::new());
+    for key in keys {
+        if known.insert(key.expr.clone().transform_up(uncast)?.data) {
+            kept.push(key);
+        }
+    }
+    Ok(kept)
+}
+
 /// A row is sorted more than once: in its piece or its bucket, and then among the best of all of
 /// those. So a random key is made a column, which keeps its number from one sort to the next.
 fn with_keys_drawn_once(mut sort: Sort, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
@@ -118,6 +139,7 @@ fn aggregate(groups: &Aggregate) -> Result<LogicalPlan> {
             let Expr::AggregateFunction(call) = call else { return Ok(()) };
             let (name, given) = (call.func.name(), &mut call.params);
             order(&mut given.order_by, input.schema())?;
+            given.order_by = each_once(take(&mut given.order_by), input.schema())?;
             if given.null_treatment == Some(NullTreatment::IgnoreNulls) {
                 compare(&mut given.args, input.schema())?;
             }

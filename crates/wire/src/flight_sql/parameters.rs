@@ -8,6 +8,7 @@ use arrow::util::display::array_value_to_string;
 use arrow_flight::FlightData;
 use futures::{Stream, TryStreamExt};
 use skyweave_error::{Result, contain, invalid};
+use skyweave_query::FIRST_ROUNDED;
 use tonic::Status;
 
 use super::LARGEST_MESSAGE_BYTES;
@@ -64,8 +65,10 @@ fn literal(value: &dyn Array) -> Result<String, ArrowError> {
         _ if kind.is_integer() || *kind == T::Boolean => text().map(signed),
         _ if kind.is_floating() => {
             match cast(value, &T::Float64)?.as_primitive::<Float64Type>().value(0) {
-                number if number.is_finite() => Ok(signed(format!("{number:?}"))),
-                _ => typed("DOUBLE"),
+                number if !number.is_finite() => typed("DOUBLE"),
+                number if number.abs() < FIRST_ROUNDED => Ok(signed(format!("{number:?}"))),
+                // Beside a long id, a constant means its digits, and a product means its double.
+                number => Ok(format!("({number:?} * 1.0)")),
             }
         }
         T::Utf8 | T::LargeUtf8 | T::Utf8View => Ok(quoted(&text()?)),
@@ -76,7 +79,9 @@ fn literal(value: &dyn Array) -> Result<String, ArrowError> {
         T::Timestamp(_, None) => typed("TIMESTAMP(6)"),
         T::Date32 => typed("DATE"),
         T::Time32(_) | T::Time64(_) => typed("TIME"),
-        T::Decimal128(digits, places) => typed(&format!("DECIMAL({digits}, {places})")),
+        T::Decimal128(digits, places) => {
+            Ok(format!("DECIMAL({digits}, {places}) {}", quoted(&text()?)))
+        }
         _ => Err(ArrowError::CastError(format!("it is a {kind}"))),
     }
 }
