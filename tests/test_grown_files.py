@@ -191,3 +191,14 @@ def test_codes_that_lost_their_zeros_do_not_become_other_codes(sky, name, tmp_pa
     with pytest.raises(skyweave.InvalidInput, match="leading zeros"):
         sky.ingest(name, night(2, ["009", "A12"]), evolve=True)
     assert sky.search(name, where="field = '009'").count() == 1
+
+
+@pytest.mark.parametrize("change", ["withdraw", "upsert"])
+def test_a_grown_file_is_refused_though_its_first_row_has_been_changed(sky, name, tmp_path, change):
+    path = tmp_path / "a.csv"
+    sky.ingest(name, write(path, range(800)), key="first")
+    if change == "withdraw":
+        sky.withdraw(name, [0])
+    else:
+        sky.ingest(name, write(path, [0], redshift="0.7"), upsert=True)
+    assert check_is_refused(sky, name, write(path, range(2400))) == "first"

@@ -288,3 +288,37 @@ def test_a_search_tells_a_folder_from_a_stored_catalog_that_is_named_like_a_file
         command = [BINARY, "search", source, "--store", "sky", "-o", f"{rows}.parquet"]
         subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
         assert pq.read_table(tmp_path / f"{rows}.parquet").num_rows == rows
+
+
+@pytest.fixture(scope="module")
+def whole_sky(tmp_path_factory):
+    """A store, some rows all over the sky, and the folder that it has exported them to."""
+    folder, rows = tmp_path_factory.mktemp("whole"), all_sky(7, 30_000)
+    with skyweave.open(folder / "store") as store:
+        store.ingest("stars", rows)
+        store.export("stars", folder / "hats", rows_per_partition=1000, margin=600)
+        yield store, rows, folder / "hats"
+
+
+def test_the_files_of_a_margin_are_matched_though_their_rows_lie_outside_their_cells(whole_sky):
+    store, _, folder = whole_sky
+    files = sorted(folder.glob("margin/dataset/Norder=*/*/*.parquet"))
+    path = max(files, key=lambda each: pq.read_metadata(each).num_rows)
+    targets = pq.ParquetFile(path).read(["id", "ra", "dec"])
+    assert store.match(targets, path, 0.01).count() == targets.num_rows > 0
+
+
+def test_a_region_with_the_range_of_the_sky_in_hours_is_searched_and_matched(whole_sky):
+    store, _, folder = whole_sky
+    box = skyweave.Box(0, 22.5, 0, 45)
+    wanted = store.search("stars", box).count()
+    assert store.search(folder, box).count() == wanted > 100
+    assert store.match(folder, "stars", 0.01, region=box).count() == wanted
+
+
+def test_a_property_that_names_an_id_which_is_gone_is_passed_over(whole_sky, tmp_path):
+    store, rows, folder = whole_sky
+    copy = shutil.copytree(folder, tmp_path / "copy")
+    for path in copy.rglob("*properties"):
+        path.write_text(path.read_text().replace("skyweave_col_id=id", "skyweave_col_id=gone"))
+    assert store.search(copy).count() == store.match(copy, "stars", 0.01).count() == rows.num_rows

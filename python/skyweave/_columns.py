@@ -213,6 +213,9 @@ def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
     if is_instance(column, "polars", "Series") and re.search(r"'ns'|\bTime\b", str(column.dtype)):
         # pyarrow takes its values one by one, as Python's own times.
         _check_has_no_nanoseconds(column.to_arrow())
+    if is_instance(column, "polars", "Series") and re.search("Float(16|32)", str(column.dtype)):
+        # Python's own floats would make doubles of them, and a cut treats those differently.
+        return column.to_arrow()
     is_pandas_array = is_instance(column, "pandas.api.extensions", "ExtensionArray")
     if (is_pandas_array or is_instance(column, "pandas", "Series")) and column.dtype.kind == "S":
         _check_text_is_whole(column.to_numpy(), None)

@@ -150,3 +150,15 @@ def test_booleans_that_are_written_as_bytes_do_not_become_nulls(select, tmp_path
     path.write_bytes(path.read_bytes().replace(b"TFTT", b"\1\0\1\1"))
     with pytest.raises(InvalidInput, match=r"`flag` of .* has 1 and 0 for T and F"):
         select(path).to_arrow()
+
+
+@pytest.mark.parametrize(("kind", "form"), [(fits.BinTableHDU, "I"), (fits.TableHDU, "I6")])
+@pytest.mark.parametrize(("zero", "null"), [(0, 99.99), (-99.9, 0.09)])
+def test_a_null_is_found_in_a_scaled_column(tmp_path, kind, form, zero, null):
+    path = tmp_path / "scaled.fits"
+    kind.from_columns([fits.Column("mag", form, array=np.array([9998, 9999]))]).writeto(path)
+    fits.setval(path, "TSCAL1", value=0.01, ext=1)
+    fits.setval(path, "TZERO1", value=zero, ext=1)
+    with skyweave.open(tmp_path / "store") as sky:
+        found = sky.sql("SELECT mag FROM t", tables={"t": path}, null=null).to_arrow()
+    assert found["mag"].to_pylist() == [9998 * 0.01 + zero, None]

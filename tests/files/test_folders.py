@@ -302,3 +302,11 @@ def test_a_key_with_two_slashes_matters_only_if_it_is_meant(select, bucket):
     assert sorted(select("s3://vault/odd/*.csv").to_arrow()["k"].to_pylist()) == keys
     with pytest.raises(InvalidInput, match=r"odd/c//1\.csv.* may hold rows"):
         select("s3://vault/odd").count()
+
+
+def test_partitions_whose_names_only_look_like_one_number_stay_apart(select, tmp_path):
+    names = ["1.10", "1.1", "1e3"]
+    rows = pa.table({"id": [0, 1, 2], "name": names, "seeing": names})
+    pq.write_to_dataset(rows, tmp_path, partition_cols=["name", "seeing"])
+    found = select(tmp_path).to_arrow().sort_by("id").to_pydict()
+    assert (found["name"], found["seeing"]) == (names, [1.1, 1.1, 1000])

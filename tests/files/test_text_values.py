@@ -101,3 +101,14 @@ def test_words_that_are_declared_text_are_no_nulls(sky, name, tmp_path):
     with pytest.raises(skyweave.InvalidInput, match="column 'flag'"):
         sky.ingest(name, path, key="words", as_text="flag")
     assert sky.ingest(name, path, key="words").rows == 2
+
+
+@pytest.mark.parametrize("name", [r"Barnard\'s Star", r"a\\b c"])
+def test_what_may_be_an_escape_of_topcats_is_refused_between_spaces(read, name):
+    with pytest.raises(skyweave.InvalidInput, match="backslash in quotes"):
+        read("a.txt", f'# name ra dec\n  "{name}" 269.45 4.69\n')
+
+
+def test_other_backslashes_are_characters(read):
+    assert read("a.txt", 'name ra dec\n"\\alpha Cen" 1 2\n')["name"].to_pylist() == [r"\alpha Cen"]
+    assert read("a.csv", 'name,ra\n"a\\\'b",1\n')["name"].to_pylist() == [r"a\'b"]

@@ -502,3 +502,10 @@ def test_a_cone_is_centred_on_a_coordinate_of_no_distance(sky, name):
     sky.ingest(name, {"id": [1], "ra": [20.0], "dec": [30.0]})
     centre = SkyCoord(20 * u.deg, 30 * u.deg, 0 * u.pc, frame="fk5")
     assert sky.search(name, Cone(centre, 1 * u.deg)).count() == 1
+
+
+def test_a_series_of_polars_keeps_its_32_bit_floats(select):
+    mag = pl.Series([17.3], dtype=pl.Float32)
+    found = select({"mag": mag, "mags": mag.implode()}, "mag >= 17.3 AS kept, mags").to_arrow()
+    assert found["kept"].to_pylist() == [True]
+    assert found["mags"].type.value_type == pa.float32()

@@ -149,3 +149,9 @@ def test_a_link_to_a_read_only_file_is_refused_and_left_alone(stars, tmp_path):
     with pytest.raises(skyweave.InvalidInput, match="delete the link"):
         stars.write(link)
     assert link.read_text() == "the only copy"
+
+
+def test_a_votable_holds_an_array_with_the_least_integer_of_its_type(select, tmp_path):
+    pixels = [[-32768, None, 32767]]
+    select({"pixels": pa.array(pixels, pa.list_(pa.int16(), 3))}).write(tmp_path / "a.vot")
+    assert select(tmp_path / "a.vot").to_arrow()["pixels"].to_pylist() == pixels

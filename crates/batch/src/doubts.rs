@@ -35,6 +35,9 @@ pub const OTHER_HALF_IN: &str = "other_half_in";
 /// names the unit in which the rows would just fill the sky.
 pub const FILLS_SKY_IN: &str = "fills_sky_in";
 
+/// That mark on a table for a match, if its rows are chosen from a catalog that is known to be in degrees.
+pub const IN_DEGREES: &str = "deg";
+
 /// What to put under [`FILLS_SKY_IN`] for these `chunks` of RA and declination. Most tables show in
 /// their first chunk that there is nothing, and the rest are then not read.
 pub fn unit_by_range(
@@ -159,7 +162,9 @@ impl Doubts {
         let stored = [layout.ra, layout.dec].map(|column| layout.schema.field(column));
         let [ra, dec] = stored.map(|field| given.field_with_name(field.name()));
         let position = [ra.map_err(Error::internal)?, dec.map_err(Error::internal)?];
-        let extent = unit_of(position[0]).is_none().then(Mutex::default);
+        let is_trusted =
+            position[0].metadata().get(FILLS_SKY_IN).is_some_and(|it| it == IN_DEGREES);
+        let extent = (unit_of(position[0]).is_none() && !is_trusted).then(Mutex::default);
         let (remarked_of_heading, remarked) = (RemarkedUnits::of(position), Mutex::default());
         let is_new = matches!(purpose, Purpose::Create(_) | Purpose::Upload(_));
         let unsure = unsure_columns(given, layout, is_new);

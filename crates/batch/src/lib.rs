@@ -63,8 +63,8 @@ pub use dimensions::{
     is_known_base,
 };
 pub use doubts::{
-    FILLS_SKY_IN, OTHER_HALF_IN, check_degrees, check_position, check_range_is_not_in_doubt,
-    needs_latest_columns, unit_by_range,
+    FILLS_SKY_IN, IN_DEGREES, OTHER_HALF_IN, check_degrees, check_position,
+    check_range_is_not_in_doubt, needs_latest_columns, unit_by_range,
 };
 pub use evolve::{Columns, fit};
 pub use fingerprint::{hash_each_row, hash_in_any_order, stored_fingerprint, stored_fingerprints};

@@ -157,6 +157,9 @@ impl Answer {
             let table = input.table.clone();
             sky.wait_for_copy(move || table.open_files(), &mut call)?;
         }
+        if is_match {
+            uploads = uploads.into_iter().map(Input::with_range_trusted).collect::<Result<_>>()?;
+        }
         if let Question::Query(query) = &question
             && !query.conditions.is_empty()
         {

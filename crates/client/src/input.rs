@@ -61,7 +61,10 @@ impl Input {
     fn without_filing(table: Table, names: ColumnNames) -> Result<Self> {
         let Some(hats) = table.hats() else { return Ok(Self { table, names }) };
         let [id, ra, dec] = hats.roles();
-        let (mut names, schema) = (ColumnNames { id: names.id.or(id), ..names }, table.schema());
+        // LSDB keeps our property even if it has renamed or dropped that column.
+        let schema = table.schema();
+        let id = id.filter(|id| schema.fields().find(id).is_some());
+        let mut names = ColumnNames { id: names.id.or(id), ..names };
         // The properties name a pair, so neither half is taken to go with another column.
         let agrees = |named: &Option<_>, own: &Option<_>| named.is_none() || named == own;
         if agrees(&names.ra, &ra) && agrees(&names.dec, &dec) {

@@ -1,7 +1,7 @@
 //! Leaves out the partitions of a HATS catalog that a question cannot need: those that are far
 //! from its region, or from all the rows of a table on its other side.
 
-use skyweave_batch::row_number_name;
+use skyweave_batch::{IN_DEGREES, row_number_name};
 use skyweave_error::{Result, invalid};
 use skyweave_query::{Find, Join, Keep, Query, Source};
 use skyweave_sky::{Cell, Key, Radius, Region, rows_in};
@@ -51,9 +51,15 @@ impl Input {
 
     /// Its columns of RA and declination, if it is a HATS catalog whose partitions go by them.
     pub(crate) fn filed_position(&self) -> Option<[&str; 2]> {
-        let [_, ra, dec] = self.table.hats()?.roles();
+        let filed = self.table.hats()?.filed_position()?;
         let position = [self.names.ra.as_deref()?, self.names.dec.as_deref()?];
-        (position == [ra?, dec?]).then_some(position)
+        (filed == position).then_some(position)
+    }
+
+    /// The same for a match. HATS files its rows by degrees, whatever range the needed ones have.
+    pub(crate) fn with_range_trusted(self) -> Result<Self> {
+        let Some([ra, _]) = self.filed_position() else { return Ok(self) };
+        Ok(Self { table: self.table.filling_sky_in(ra, IN_DEGREES)?, ..self })
     }
 
     /// The same `upload` of a match, which is one of `all`, without the partitions that are not needed.

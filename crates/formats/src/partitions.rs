@@ -54,7 +54,7 @@ impl<'a> PartitionTypes<'a> {
         let stored = columns.len();
         for (name, value) in &file.partition {
             if !columns[..stored].iter().any(|column| column.field.name() == name) {
-                let data_type = self.0.get(name.as_str()).map(|fit| fit.literal_type());
+                let data_type = self.0.get(name.as_str()).map(|fit| fit.literal_type(name));
                 let field = Field::new(name, data_type.unwrap_or(DataType::Utf8), true);
                 let value: ArrayRef = Arc::new(StringArray::from(vec![value.as_deref()]));
                 columns.push(Column { field, recipe: Recipe::Constant(value) });

@@ -22,6 +22,8 @@ pub(super) struct Records<'text> {
     pub(super) reads_null_words: bool,
     /// Whether a tab is as good as a space between two fields.
     pub(super) divides_at_tabs: bool,
+    /// Whether a backslash in quotes may be an escape, as it is in the text tables of TOPCAT.
+    pub(super) may_have_escapes: bool,
     /// Whether that record starts with `#`. It may then be a comment, in which quotes mean nothing,
     /// so it ends with its line, and has no fields unless they are sound.
     pub(super) is_hashed: bool,
@@ -38,6 +40,7 @@ impl<'text> Records<'text> {
             record_start: 0,
             reads_null_words: false,
             divides_at_tabs: delimiter == b' ',
+            may_have_escapes: false,
             is_hashed: false,
             has_line_break: false,
         }
@@ -150,6 +153,12 @@ impl<'text> Records<'text> {
         if self.delimiter == b'\t' && field.contains('\n') && field.contains('\t') {
             return Err(QUOTED_ROWS);
         }
+        let mut escapes = field.match_indices('\\').map(|(at, _)| &field[at + 1..]);
+        if self.may_have_escapes
+            && escapes.any(|rest| rest.is_empty() || rest.starts_with(['\'', '"', '\\']))
+        {
+            return Err(ESCAPE);
+        }
         Ok(if field.contains('"') { field.replace("\"\"", "\"").into() } else { field.into() })
     }
 }
@@ -159,6 +168,9 @@ pub(super) type Flaw = &'static str;
 
 const UNCLOSED_QUOTE: Flaw =
     "opens a quote that is never closed; close it, or copy the file again if it was cut short";
+
+const ESCAPE: Flaw = "has a backslash in quotes, which is an escape if TOPCAT or STILTS wrote it, \
+    and a character if astropy did; save the table as CSV, ECSV or FITS";
 
 const QUOTED_ROWS: Flaw = "opens a quote that takes in other rows; \
     write a lone quote as \"\"\"\", or use ECSV if one value really has all those lines";

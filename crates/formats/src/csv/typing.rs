@@ -1,7 +1,7 @@
 //! The type of a column whose file declares none, from its values and from what it is known to hold.
 
 use arrow::datatypes::{DataType, Field};
-use skyweave_batch::{NUMBERS_AND_WORDS, is_named_as_motion, names_an_id};
+use skyweave_batch::{NUMBERS_AND_WORDS, is_named_as_motion};
 
 use super::strays::Census;
 use super::values::{Fit, is_label};
@@ -20,10 +20,8 @@ pub(super) fn type_of(name: &str, fit: Fit, hints: Hints) -> DataType {
         return fit.type_of_amounts();
     }
     let keeps_zeros = fit.is_padded() && (is_label(name) || !fit.shows_numbers());
-    // The images `1.1` and `1.10` of a lensed galaxy are two.
-    let keeps_digits = fit.would_be_respelt() && (hints.is_of_characters || names_an_id(name));
-    let keeps_plus = fit.has_plus() && names_an_id(name);
-    if !hints.has_unit && (keeps_zeros || keeps_digits || keeps_plus) {
+    let keeps_digits = fit.would_be_respelt() && hints.is_of_characters;
+    if !hints.has_unit && (keeps_zeros || keeps_digits || fit.would_change_ids(name)) {
         DataType::Utf8
     } else {
         fit.data_type()

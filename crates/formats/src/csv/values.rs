@@ -152,12 +152,18 @@ impl Fit {
     }
 
     /// The type if `nan` is a value, leading zeros are kept, and few placeholders are known. The
-    /// names of partitions are read so.
-    pub(crate) fn literal_type(self) -> DataType {
+    /// folders of the partition column `name` are read so.
+    pub(crate) fn literal_type(self, name: &str) -> DataType {
         let every = if self.has_nan() { self.every & FLOAT } else { self.every };
         let has_only_placeholders = every == u8::MAX && self.some & FIRST_PLACEHOLDER != 0;
         let is_text = has_only_placeholders || self.is_padded() || self.some & LITERAL_TEXT != 0;
-        if is_text { DataType::Utf8 } else { narrowest(every) }
+        if is_text || self.would_change_ids(name) { DataType::Utf8 } else { narrowest(every) }
+    }
+
+    /// Whether the column `name` has ids that numbers would change. The images `1.1` and `1.10` of a
+    /// lensed galaxy are two.
+    pub(super) fn would_change_ids(self, name: &str) -> bool {
+        (self.would_be_respelt() || self.has_plus()) && skyweave_batch::names_an_id(name)
     }
 
     /// Whether it has values, and all are numbers or all are booleans.

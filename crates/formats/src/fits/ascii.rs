@@ -8,6 +8,7 @@ use skyweave_error::{Result, invalid};
 
 use super::KEPT;
 use super::header::Header;
+use super::linear::values_of;
 use crate::fixed::Span;
 use crate::input::InputFile;
 
@@ -45,8 +46,12 @@ impl AsciiColumn {
 
     pub(super) fn decode(&self, rows: &[&str], file: &InputFile) -> Result<ArrayRef> {
         let values = self.span.decode(rows).map_err(|(_, flaw)| invalid!("{file} {flaw}"))?;
-        let Some((scale, zero)) = self.scaling else { return Ok(values) };
+        let Some(scaling) = self.scaling else { return Ok(values) };
         let stored = values.as_primitive::<Float64Type>();
-        Ok(Arc::new(stored.unary::<_, Float64Type>(|value| value * scale + zero)))
+        Ok(Arc::new(stored.unary::<_, Float64Type>(values_of(
+            scaling,
+            self.span.field.name(),
+            file,
+        ))))
     }
 }

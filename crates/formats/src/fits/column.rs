@@ -10,6 +10,7 @@ use skyweave_error::{Error, Result, invalid};
 
 use super::KEPT;
 use super::header::Header;
+use super::linear::values_of;
 use crate::input::InputFile;
 use crate::packed::{Element, Packed, Shape};
 
@@ -140,6 +141,12 @@ impl Column {
             }
             return Ok(());
         }
+        let linear = match &self.scaling {
+            Scaling::Linear { stored, scale, zero } => {
+                Some((stored, values_of((*scale, *zero), self.field.name(), file)))
+            }
+            _ => None,
+        };
         for row in rows {
             let (mut bytes, mut bits) = (&row[self.start..][..self.bytes], fixed_bits);
             if let Some(heap) = heap.filter(|_| self.is_in_heap()) {
@@ -149,11 +156,11 @@ impl Column {
                     return Err(self.bad_array(file));
                 }
             }
-            match &self.scaling {
+            match &linear {
                 _ if self.letter == 'X' => values.add_bits(bytes, bits),
-                Scaling::Linear { stored, scale, zero } => {
+                Some((stored, value_of)) => {
                     for element in bytes.chunks(stored.element.bytes()) {
-                        values.bytes.extend((number(element, stored) * scale + zero).to_be_bytes());
+                        values.bytes.extend(value_of(number(element, stored)).to_be_bytes());
                     }
                 }
                 _ => values.bytes.extend(bytes),

@@ -4,6 +4,7 @@ mod ascii;
 mod column;
 mod datasum;
 mod header;
+mod linear;
 mod masks;
 mod moc;
 mod plus;

@@ -26,6 +26,8 @@ pub struct HatsCatalog {
     properties: Properties,
     /// Otherwise only some of its files were named, and they keep all their columns.
     is_whole: bool,
+    /// Whether each file's rows lie in the cell that names it. Those of a margin lie around that.
+    is_filed_by_position: bool,
 }
 
 impl HatsCatalog {
@@ -60,11 +62,15 @@ impl HatsCatalog {
             Some(dataset.parent().filter(|_| dataset.ends_with("dataset"))?.to_owned())
         };
         let mut first: Option<Self> = None;
-        for folder in files.iter().filter_map(folder_of).collect::<BTreeSet<_>>() {
+        let folders = BTreeSet::from_iter(files.iter().map(folder_of));
+        let (count, mut filed_count) = (folders.len(), 0);
+        for folder in folders.into_iter().flatten() {
             let mut found =
                 CATALOG_PROPERTIES.iter().map(|name| properties::read(&folder.join(name)));
             let Some(properties) = found.find_map(Result::transpose).transpose()? else { continue };
-            let next = Self { folder, properties, is_whole: false };
+            let kind = properties.get("dataproduct_type").map(String::as_str);
+            filed_count += usize::from(matches!(kind, Some("object" | "source")));
+            let next = Self { folder, properties, is_whole: false, is_filed_by_position: false };
             match &first {
                 Some(first) if first.roles()[1..] != next.roles()[1..] => {
                     return Err(invalid!(
@@ -78,7 +84,7 @@ impl HatsCatalog {
                 None => first = Some(next),
             }
         }
-        Ok(first)
+        Ok(first.map(|first| Self { is_filed_by_position: filed_count == count, ..first }))
     }
 
     fn at(folder: &Path) -> Result<Option<Self>> {
@@ -91,6 +97,7 @@ impl HatsCatalog {
                         folder: folder.to_owned(),
                         properties,
                         is_whole: true,
+                        is_filed_by_position: true,
                     }));
                 }
                 Some(kind) => {
@@ -107,6 +114,12 @@ impl HatsCatalog {
     /// The columns of id, RA and declination, as far as the properties name them.
     pub fn roles(&self) -> [Option<String>; 3] {
         ROLE_PROPERTIES.map(|key| self.properties.get(key).cloned())
+    }
+
+    /// The columns of RA and declination that its partitions go by, if they do.
+    pub fn filed_position(&self) -> Option<[String; 2]> {
+        let [_, ra, dec] = self.roles();
+        Some([ra?, dec?]).filter(|_| self.is_filed_by_position)
     }
 
     /// Whether `column` says only where HATS has filed a row.

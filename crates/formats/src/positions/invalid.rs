@@ -98,9 +98,16 @@ impl Table {
             Ok(both.map(|half| half.as_primitive::<Float64Type>().clone()))
         });
         let Some(unit) = unit_by_range(chunks)? else { return Ok(None) };
-        let mut field = halves[0].clone();
+        self.filling_sky_in(halves[0].name(), unit).map(Some)
+    }
+
+    /// The same table with `unit` as the [mark](FILLS_SKY_IN) of its column `ra`.
+    pub fn filling_sky_in(&self, ra: &str, unit: &str) -> Result<Self> {
+        let schema = self.schema();
+        let Some((column, field)) = schema.fields().find(ra) else { return Ok(self.clone()) };
+        let mut field = field.as_ref().clone();
         field.metadata_mut().insert(FILLS_SKY_IN.into(), unit.into());
-        self.deriving(vec![Rule::relabelling(ra, field)]).map(Some)
+        self.deriving(vec![Rule::relabelling(column, field)])
     }
 
     /// The same table, with its rows numbered from 0 in a new column, unless it has that `name`.

@@ -182,6 +182,8 @@ impl Declaration {
         let is_list = field.data_type().is_nested();
         shape.element = match shape.element {
             Element::BYTE if !is_list => Element::BYTE,
+            // Raw pixels use every value of 16 bits, so an array of those has none to spare for null.
+            Element::Integer { bytes: 2, .. } if is_list => Element::signed(4),
             Element::Integer { bytes, is_signed } if bytes == 1 || !is_signed => {
                 Element::signed(8.min(2 * bytes))
             }

@@ -1,0 +1,13 @@
+# TOPCAT's escapes were read as characters
+
+**Found by** an independent tester, in release 0.6.
+
+**How it showed.** In a text table that STILTS wrote, `Barnard's Star` was read as `Barnard\'s Star`.
+
+**Cause.** That format escapes with a backslash. astropy writes the same layout, and its backslashes are characters.
+
+**Fix.** Nothing in the file says which it is. So between spaces, a quoted value with a backslash before a quote or another backslash is refused, and the message names formats that have no such doubt.
+
+**Test.** `test_what_may_be_an_escape_of_topcats_is_refused_between_spaces` in `tests/files/test_text_values.py`, which fails on 0.6.
+
+**Cost.** Such a file from astropy is refused too.
