@@ -43,3 +43,16 @@ Each alert adds about 13 bytes to its entry, and 8 to its record for good. A cat
 Surveys' ids rise with time, so that is usually none. With ids of text, or random ones, it is all of them for each batch, and under a retention that grows without a bound. An index of the hashes would mend that.
 
 A consumer's batch no longer goes straight to the nodes, because the gateway must see its rows. Only a batch without objects, of a thousand alerts or more, used to.
+
+A listing of batches reads their records whole. A page of 1,000 batches of 10,000 alerts each, as a backlog in one partition gives, is then 80 MB.
+
+We ran `bench.streams` at 3,000 alerts a second, on four cores of a crowded machine and with builds that were not optimised for timing. **8,000 a second has not been tried again.** No run made a mistake.
+
+| microseconds of processor time for each alert, on the same servers | consumers | publisher | cluster |
+|---|--:|--:|--:|
+| the commands of release 0.6 | 112, 112 | 142, 153 | 1,195, 1,278 |
+| the new commands | 136, 137 | 163, 155 | 1,275, 1,227 |
+| the same, with a plain commit | 146, 134 | 177, 158 | 1,315, 1,247 |
+
+So the store's checks cost nothing that we could measure, and the consumers take up to a fifth more.
+We first compared whole builds, and the cluster then seemed a third dearer. That was so with the old commands too, and in the ledger's members, so we put it down to how the two were built.

@@ -5,10 +5,11 @@ import logging
 import time
 from typing import NamedTuple
 
-from confluent_kafka import Consumer, KafkaException, TopicPartition
+from confluent_kafka import OFFSET_END, Consumer, KafkaException, TopicPartition
 
 from skyweave import InvalidInput, NotFound, Sky
 from skyweave.kafka.chain import Link
+from skyweave.kafka.clients import offsets_at
 from skyweave.kafka.settings import TIMEOUT_SECONDS, Publishing
 
 _log = logging.getLogger(__package__)
@@ -52,11 +53,8 @@ class Bookmark:
             raise KafkaException(committed.error)
         if (saved := self._parsed(committed.metadata)) and saved.version >= (since or 0):
             return saved
-        ends = (
-            self._consumer.get_watermark_offsets(TopicPartition(topic, number), TIMEOUT_SECONDS)[1]
-            for number in partitions
-        )
-        if since is None and any(ends):
+        addresses = [(topic, number) for number in partitions]
+        if since is None and any(offsets_at(self._consumer, addresses, OFFSET_END).values()):
             raise InvalidInput(
                 f"the topic {topic} has had messages, but Kafka has no place for this publisher; "
                 "set 'since' to the version before that of its last message, or to 0 to send all"

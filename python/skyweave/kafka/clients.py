@@ -3,16 +3,19 @@
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any, TypeVar
 
-from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer
+from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
 from skyweave import InvalidInput, Unavailable
 from skyweave.kafka.settings import TIMEOUT_SECONDS, Kafka
 from skyweave.kafka.troubles import translated
 
 _log = logging.getLogger(__package__)
+
+Address = tuple[str, int]
+"""A topic, and the number of one of its partitions."""
 
 _Client = TypeVar("_Client")
 
@@ -89,6 +92,21 @@ def new_consumer(given: Kafka, tells_of_ends: bool = False) -> Consumer:
     own = {name: it for name, it in given.items() if not name.startswith(_ONLY_FOR_PRODUCERS)}
     hooks = {"error_cb": _heed, "on_commit": note_commit, "enable.partition.eof": tells_of_ends}
     return _made(Consumer, _CONSUMER_DEFAULTS | own, _CONSUMER_MUSTS, hooks)
+
+
+def offsets_at(consumer: Consumer, addresses: Collection[Address], end: int) -> dict[Address, int]:
+    """The offset at one `end` of each partition, which is `OFFSET_BEGINNING` or `OFFSET_END`.
+
+    A query for both watermarks would give one of them twice if its other half failed.
+    """
+    asked = [TopicPartition(*address, end) for address in addresses]
+    answers = consumer.offsets_for_times(asked, TIMEOUT_SECONDS) if asked else []
+    for answer in answers:
+        if answer.error is not None:
+            raise KafkaException(answer.error)
+        if answer.offset < 0:
+            raise Unavailable(f"Kafka gave no offset of {answer.topic}/{answer.partition}")
+    return {(it.topic, it.partition): it.offset for it in answers}
 
 
 class Outlet:

@@ -12,8 +12,8 @@ from skyweave import Sky
 from skyweave.kafka.alerts import Reading, read
 from skyweave.kafka.bad_messages import BadMessages
 from skyweave.kafka.chain import Witness, summary_of
-from skyweave.kafka.clients import new_consumer
-from skyweave.kafka.landmarks import Address, Scout, address_of
+from skyweave.kafka.clients import Address, new_consumer
+from skyweave.kafka.landmarks import Scout, address_of
 from skyweave.kafka.places import Finder, Place, check_nothing_is_skipped
 from skyweave.kafka.settings import TIMEOUT_SECONDS, Consuming
 from skyweave.kafka.storing import Storer

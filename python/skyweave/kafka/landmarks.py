@@ -9,15 +9,12 @@ import zlib
 from collections.abc import Collection
 from typing import NamedTuple
 
-from confluent_kafka import OFFSET_BEGINNING, KafkaException, Message, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, Message, TopicPartition
 
 from skyweave import Unavailable
-from skyweave.kafka.clients import new_consumer
+from skyweave.kafka.clients import Address, new_consumer, offsets_at
 from skyweave.kafka.settings import TIMEOUT_SECONDS, Kafka
 from skyweave.kafka.troubles import translated
-
-Address = tuple[str, int]
-"""A topic, and the number of one of its partitions."""
 
 _LITTLE_AT_A_TIME = {
     "max.partition.fetch.bytes": 16 << 10,
@@ -50,19 +47,8 @@ class Scout:
         self._consumer = new_consumer(kafka | _LITTLE_AT_A_TIME, tells_of_ends=True)
 
     def oldest_offsets(self, addresses: Collection[Address]) -> dict[Address, int]:
-        """Where each partition begins now.
-
-        The two usual ways can give a later offset. A query for both watermarks gives the high one
-        twice if half of it fails, and a fetch from `OFFSET_BEGINNING` trusts an old answer.
-        """
-        asked = [TopicPartition(*address, OFFSET_BEGINNING) for address in addresses]
-        answers = self._consumer.offsets_for_times(asked, TIMEOUT_SECONDS) if asked else []
-        for answer in answers:
-            if answer.error is not None:
-                raise KafkaException(answer.error)
-            if answer.offset < 0:
-                raise Unavailable(f"Kafka did not say where {answer.topic} begins")
-        return {(it.topic, it.partition): it.offset for it in answers}
+        """Where each partition begins now. A fetch from `OFFSET_BEGINNING` trusts an old answer."""
+        return offsets_at(self._consumer, addresses, OFFSET_BEGINNING)
 
     def first_messages(self, offsets: dict[Address, int]) -> dict[Address, Message]:
         """The first message of each partition from its offset on, if it has that offset and any."""

@@ -20,7 +20,8 @@ from skyweave import NotFound, Sky
 from skyweave.kafka.alerts import OFFSET, read
 from skyweave.kafka.bad_messages import BadMessages
 from skyweave.kafka.chain import Chain, Link, find_ends, summary_of
-from skyweave.kafka.landmarks import Address, Landmark, Scout
+from skyweave.kafka.clients import Address
+from skyweave.kafka.landmarks import Landmark, Scout
 from skyweave.kafka.settings import Consuming
 from skyweave.kafka.troubles import PlaceLost, Trial
 
