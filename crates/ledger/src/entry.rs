@@ -64,7 +64,7 @@ pub enum Entry {
         /// The copies that it names were confirmed after the log had reached this position.
         since: Position,
     },
-    /// Changes the queue of the groups that found objects in the same places.
+    /// Changes the queue of the calls that change the same objects or rows.
     Turn(Queueing),
     /// Voids all further attempts of the call with this number, which was made as of this version.
     Close(u64, Version),
@@ -72,7 +72,7 @@ pub enum Entry {
     Lapse(Aged),
     /// Brings nothing but its [stamp](crate::Stamp), so that all further versions are later than that.
     Tick,
-    /// Keeps some ids of a catalog free for a withdrawal, or ends that.
+    /// Keeps some ids of a catalog free for a withdrawal of release 0.6, or ends that.
     Reserve(Reservation),
     /// Has the copy of an embedded store go on from far higher numbers, as a restored one does.
     Leap {

@@ -58,7 +58,7 @@ pub struct State {
     pub(crate) calls: LatestCalls,
     /// Where objects have lately been founded.
     pub(crate) foundings: Foundings,
-    /// Who is waiting to found more.
+    /// Who is waiting to change objects or rows.
     pub turns: Turns,
     /// The calls whose attempts can no longer take effect.
     pub(crate) closed_calls: ClosedCalls,
@@ -68,7 +68,7 @@ pub struct State {
     pub(crate) last_orders: LastOrders,
     /// A few rows of each of the latest batches that had no key.
     pub(crate) looks: LatestLooks,
-    /// The ids that each catalog keeps free for a withdrawal.
+    /// The ids that each catalog keeps free for a withdrawal of release 0.6. They count only at level 1.
     #[serde(default)]
     pub(crate) reservations: OrdMap<OwnerId, Reservation>,
     /// A sample of all the rows of each of the latest batches that had no key.

@@ -1,4 +1,4 @@
-//! The queue of groups that want to found objects in the same spots.
+//! The queue of calls that want to change objects in the same spots, or rows with the same ids.
 //!
 //! The ledger only keeps the order. No verdict depends on it, so it can cost nothing but time.
 
@@ -8,27 +8,45 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use skyweave_store::Epoch;
 
-use crate::Spots;
+use crate::{Ids, Spots};
 
 const MOST_TURNS: usize = 256;
 
-/// One group's place in the queue.
+/// One call's or one group's place in the queue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Turn {
     /// No other turn has this.
     pub id: u128,
     /// The catalog that its batches are for.
     pub catalog: String,
-    /// Where their rows are.
+    /// Where their rows are, if they change objects.
     pub spots: Spots,
     /// Whoever has waited this long for it may end it. Each renewal changes this a little.
     pub patience: Duration,
+    /// The range of its ids, if it is a withdrawal or an upsert. A checkpoint of release 0.6 drops
+    /// this, and nobody then waits for the turn until it is renewed.
+    #[serde(default)]
+    pub ids: Option<Ids>,
+}
+
+impl Turn {
+    /// Whether a commit of either may void that of the other.
+    pub fn is_rival_of(&self, other: &Self) -> bool {
+        match other.ids {
+            Some(ids) => self.is_for_any_of(&other.catalog, ids),
+            None => self.catalog == other.catalog && self.spots.are_near(&other.spots),
+        }
+    }
+
+    fn is_for_any_of(&self, catalog: &str, ids: Ids) -> bool {
+        self.ids.is_some_and(|own| !own.shared_with(ids).is_empty()) && self.catalog == catalog
+    }
 }
 
 /// A change to the queue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Queueing {
-    /// Puts a group in it.
+    /// Puts a turn in it, or renews one.
     Ask(Turn),
     /// Takes the turn with this id out of it.
     End(u128),
@@ -52,7 +70,13 @@ impl Turns {
     /// The first that `turn` must wait for. One that is not in the queue comes after all that are.
     pub fn ahead_of(&self, turn: &Turn) -> Option<&Turn> {
         let mut earlier = self.0.iter().map(|(_, other)| other).take_while(|of| of.id != turn.id);
-        earlier.find(|other| other.catalog == turn.catalog && other.spots.are_near(&turn.spots))
+        earlier.find(|other| other.is_rival_of(turn))
+    }
+
+    /// Those whose look-ups a batch of `catalog` with these `ids` would outdate, oldest first.
+    pub fn for_any_of(&self, catalog: &str, ids: Ids) -> Vec<Turn> {
+        let all = self.0.iter().map(|(_, turn)| turn);
+        all.filter(|turn| turn.is_for_any_of(catalog, ids)).cloned().collect()
     }
 
     /// A turn that is asked for again keeps its place.

@@ -2,15 +2,15 @@
 //!
 //! A gateway looks the rows up, and stages their [tombstones](crate::Tombstones). The commit is void
 //! if anything has come since that look which may have changed its answer, so racing calls act as if
-//! they had come one at a time. A gateway that keeps losing may [reserve](Reservation) the ids.
+//! they had come one at a time. A gateway that keeps losing asks for a [turn](crate::Turn).
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_store::Epoch;
 
 use crate::{
-    Catalog, Catalogs, Commit, IdList, Ids, Layout, OwnerId, Position, Segment, State, Version,
-    Versions, conflict,
+    Catalog, Catalogs, Commit, IdList, Ids, Layout, Level, OwnerId, Position, Segment, State,
+    Version, Versions, conflict,
 };
 
 /// The rows that a commit takes out of its catalog.
@@ -30,8 +30,11 @@ pub struct Withdrawal {
     pub epoch: Epoch,
     /// Their copies were confirmed after this.
     pub since: Position,
-    /// The number of any [`Reservation`] that was made for it.
+    /// The number of any [`Reservation`](crate::Reservation) that release 0.6 made for it.
     pub reservation: u64,
+    /// The id of its [turn](crate::Turn). From level 2 on, that ends if it is committed.
+    #[serde(default)]
+    pub turn: u128,
 }
 
 /// The rows of earlier versions that a batch's own version no longer has.
@@ -41,19 +44,6 @@ pub struct Hidden {
     pub rows: u64,
     /// Their ids, if the batch is a withdrawal or an upsert. Objects that have only moved are not listed.
     pub ids: Option<IdList>,
-}
-
-/// While this stands, no other batch with ids in its range is committed to its catalog.
-///
-/// No answer depends on it. Whoever has waited too long for it may end it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reservation {
-    /// The catalog.
-    pub catalog: OwnerId,
-    /// A random number, by which its withdrawal names it.
-    pub number: u64,
-    /// The range of ids. An entry in which this is empty ends the reservation.
-    pub ids: Ids,
 }
 
 impl Withdrawal {
@@ -121,57 +111,35 @@ impl Catalogs {
 }
 
 impl State {
-    /// The reservation of any of these `ids` of the catalog called `name`.
-    pub fn reservation_of(&self, name: &str, ids: Ids) -> Option<Reservation> {
-        if self.reservations.is_empty() {
-            return None;
-        }
-        let reservation = self.reservations.get(&self.catalogs.get(name)?.id())?;
-        Some(*reservation).filter(|of| !of.ids.shared_with(ids).is_empty())
-    }
-
-    /// Makes or ends a reservation. A catalog has one at a time.
-    pub(crate) fn reserve(&mut self, new: Reservation) -> Result<()> {
-        let standing = self.reservations.get(&new.catalog).map(|of| of.number);
-        if standing.is_some_and(|number| number != new.number) {
-            return Err(rows_changed());
-        }
-        self.reservations.insert(new.catalog, new);
-        let stands = |(id, of): &(OwnerId, Reservation)| {
-            !of.ids.is_empty() && self.catalogs.with_id(*id).is_some_and(|of| of.dropped.is_none())
-        };
-        self.reservations = self.reservations.clone().into_iter().filter(stands).collect();
-        Ok(())
-    }
-
-    /// Refuses a commit whose ids are reserved for another, or whose look-up may no longer hold.
-    pub(crate) fn check_withdrawal(&self, name: &str, commit: &Commit) -> Result<()> {
-        let Commit { fingerprint, withdrawal, .. } = commit;
-        let own = withdrawal.as_ref().map(|of| of.reservation);
-        if self.reservation_of(name, fingerprint.ids).is_some_and(|of| Some(of.number) != own) {
-            return Err(rows_changed());
-        }
-        let Some(withdrawal) = withdrawal.as_deref() else { return Ok(()) };
+    /// False only if a look-up in the catalog called `name` would still find the rows of `withdrawal`.
+    pub fn may_have_outdated(&self, name: &str, withdrawal: &Withdrawal) -> bool {
         let Withdrawal { looked_at, sought, ref rows_by_batch, ref tombstones, .. } = *withdrawal;
         let has_changed = |catalog: &Catalog| {
             catalog.may_have_changed(sought, looked_at)
                 || rows_by_batch.iter().any(|&(batch, _)| catalog.is_retracted(batch))
         };
-        let is_stored = tombstones.is_empty()
+        self.catalogs.get(name).map_or(!tombstones.is_empty(), has_changed)
+    }
+
+    /// Refuses a commit whose ids are reserved for another, or whose look-up may no longer hold.
+    pub(crate) fn check_withdrawal(&self, name: &str, commit: &Commit) -> Result<()> {
+        self.check_not_reserved(name, commit)?;
+        let Some(withdrawal) = commit.withdrawal.as_deref() else { return Ok(()) };
+        let is_stored = withdrawal.tombstones.is_empty()
             || self.calendar.admit(withdrawal.epoch).is_ok()
-                && self.check_safe(tombstones, withdrawal.since).is_ok();
+                && self.check_safe(&withdrawal.tombstones, withdrawal.since).is_ok();
         // Visits change objects of every id, so an edit of those is judged by where they are.
-        let is_stale = commit.edit.is_none()
-            && self.catalogs.get(name).map_or(!tombstones.is_empty(), has_changed);
+        let is_stale = commit.edit.is_none() && self.may_have_outdated(name, withdrawal);
         if is_stale || !is_stored { Err(rows_changed()) } else { Ok(()) }
     }
 
     /// Does what is left to do once `withdrawal` has been committed to the catalog called `name`.
     pub(crate) fn conclude_withdrawal(&mut self, name: &str, withdrawal: &Withdrawal) {
         withdrawal.tombstones.iter().for_each(|segment| self.tiling.refine_to(segment.cell));
-        let own = self.reservation_of(name, Ids::ANY);
-        if let Some(own) = own.filter(|of| of.number == withdrawal.reservation) {
-            self.reservations.remove(&own.catalog);
+        if self.level >= Level::SECOND {
+            self.turns.end(withdrawal.turn);
+        } else {
+            self.end_reservation(name, withdrawal.reservation);
         }
     }
 }

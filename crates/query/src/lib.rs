@@ -94,6 +94,7 @@ pub use fractions::as_in_conditions;
 pub use functions::{Positions, SkyFunction};
 pub use grammar::check_comment_ends;
 pub use groups::{Chains, Grouping, Round};
+pub use look_up::keep_among;
 pub use mixed::{check_is_no_mixture, check_orders_no_mixture};
 pub use moments::aggregates;
 pub use motion::implied_epoch;

@@ -42,11 +42,7 @@ impl Task {
 }
 
 /// Sets aside the rows whose id in `column` is not among the `listed`, which are in order.
-pub(crate) fn keep_among(
-    listed: &ArrayRef,
-    column: &ArrayRef,
-    selected: &mut [bool],
-) -> Result<()> {
+pub fn keep_among(listed: &ArrayRef, column: &ArrayRef, selected: &mut [bool]) -> Result<()> {
     let order = make_comparator(listed, column, SortOptions::default()).map_err(Error::internal)?;
     let is_listed = |row| {
         let mut left = 0..listed.len();

@@ -74,6 +74,9 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
             trace.count("groups of several", (committed > 1).into());
             trace.count("logs with void rows", (committed > 0 && void > 0).into());
         }
+        Entry::Turn(Queueing::Ask(turn)) if turn.ids.is_some() => {
+            trace.note("reservations of ids", position)
+        }
         Entry::Turn(Queueing::Ask(_)) => trace.note("turns asked for", position),
         Entry::Turn(Queueing::End(_)) => trace.note("turns ended with no commit", position),
         Entry::Claim(name, _) => trace.note("terms", name),
@@ -81,7 +84,7 @@ pub(crate) fn on_step(world: &World, step @ Step { entry, is_void, before, after
             trace.note("changes", format_args!("{change:?}, {version}"))
         }
         Entry::Close(..) => trace.note("calls closed", position),
-        Entry::Reserve(_) => trace.note("reservations of ids", position),
+        Entry::Reserve(_) => trace.note("reservations of release 0.6", position),
         Entry::Hold(_) => trace.count("holds", 1),
         Entry::Lapse(_) => trace.note("lapses", version),
         Entry::Tick => trace.count("ticks", 1),

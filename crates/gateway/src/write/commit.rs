@@ -9,7 +9,7 @@ use skyweave_batch::Noted;
 use skyweave_error::{Error, Result, Stale};
 use skyweave_ledger::{
     Association, Commit, Entry, Fingerprint, Fit, IdList, NewObjects, Outcome, Publish, Segment,
-    Staged, State, Target, columns_changed,
+    Staged, State, Target, columns_changed, rows_changed,
 };
 use skyweave_protocol::{Ingest, Stopwatch, Withdraws};
 use skyweave_store::Epoch;
@@ -22,8 +22,8 @@ use super::pacing::Credit;
 use crate::receipt::Stored;
 use crate::replication::staging::Staging;
 
-/// Each time, another sender has changed the columns. After so many, this one had better begin again.
-const MOST_FITTINGS: usize = 100;
+/// Each time, another sender has changed the columns or the rows. After so many, this one had better begin again.
+const MOST_ATTEMPTS: usize = 100;
 
 /// A batch whose rows have been checked, on its way to the ledger.
 pub(super) struct Pending<'a> {
@@ -129,31 +129,21 @@ impl Writer {
     /// of that turns out to be stale is done again.
     pub(super) async fn commit<'a>(
         self: &'a Arc<Self>,
-        batch: Pending<'a>,
-        route: Route<'a>,
-        stopwatch: &mut Stopwatch,
-    ) -> Result<Stored> {
-        let (name, mut look_up) = (&batch.ingest.catalog, LookUp::default());
-        let verdict = self.keep_committing(batch, route, &mut look_up, stopwatch).await;
-        if let Some(own) = look_up.reservation {
-            Box::pin(self.end_own_reservation(name, own)).await;
-        }
-        verdict
-    }
-
-    async fn keep_committing<'a>(
-        self: &'a Arc<Self>,
         mut batch: Pending<'a>,
         mut route: Route<'a>,
-        look_up: &mut LookUp,
         stopwatch: &mut Stopwatch,
     ) -> Result<Stored> {
-        let ingest = batch.ingest;
-        for _ in 0..MOST_FITTINGS {
-            if let Some(sought) = &batch.sought {
-                let withdrawal = Box::pin(self.look_up(&batch, sought, look_up)).await?;
-                batch.commit.withdrawal = Some(withdrawal);
+        let (ingest, ids) = (batch.ingest, batch.commit.fingerprint.ids);
+        let mut look_up = batch.sought.clone().map(|sought| (sought, Box::<LookUp<'_>>::default()));
+        let mut refusal = None;
+        for _ in 0..MOST_ATTEMPTS {
+            if let Some((sought, so_far)) = &mut look_up {
+                let withdrawal = Box::pin(self.look_up_in_turn(&batch, sought, so_far)).await?;
                 stopwatch.lap("look up");
+                let Some(withdrawal) = withdrawal else { continue };
+                batch.commit.withdrawal = Some(withdrawal);
+            } else {
+                self.give_way(&ingest.catalog, ids).await?;
             }
             batch.commit.fit = Some(self.fit(&batch).await?);
             let verdict = match &route {
@@ -170,14 +160,17 @@ impl Writer {
                     }
                 },
             };
-            look_up.note(&verdict);
+            look_up.iter_mut().try_for_each(|(_, so_far)| so_far.note(&verdict))?;
             match verdict.as_ref().err().and_then(Error::what_is_stale) {
                 Some(Stale::Columns | Stale::KeyLookup) => {}
-                Some(Stale::Rows) => Box::pin(self.give_way(&batch, look_up)).await?,
+                Some(Stale::Rows) => {
+                    Box::pin(self.outwait_reservation(&ingest.catalog, ids)).await?
+                }
                 _ => return verdict,
             }
+            refusal = verdict.err();
         }
-        Err(columns_changed(&ingest.catalog))
+        Err(refusal.unwrap_or_else(rows_changed))
     }
 
     /// Proposes `batch`, whose rows are in these `segments` of a `staging` from this `epoch`.

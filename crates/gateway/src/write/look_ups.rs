@@ -1,31 +1,27 @@
-//! Finding the rows that a commit withdraws, and staging their tombstones.
+//! Finding the rows that a commit withdraws.
 //!
 //! The ledger refuses the commit if a batch has come since the look-up that may have any of its ids.
-//! The gateway then looks again, and only at the new batches if no rows have gone meanwhile. A busy
-//! catalog could refuse it for ever, so after a few defeats it reserves the ids for a moment.
+//! The gateway then mends what it has [found](super::found_rows): it searches only the new batches,
+//! and learns from the ledger which rows have gone. Only that takes a [turn](super::turns). The
+//! first look-up, which may take long, holds nobody up.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::compute::concat_batches;
-use arrow::datatypes::UInt64Type;
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::filter;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_batch::tombstones_for;
 use skyweave_error::{Error, Result, Stale, invalid};
 use skyweave_ledger::{
-    Catalog, Entry, IdList, Ids, Layout, Reservation, Snapshot, State, Version, Versions,
-    Withdrawal,
+    Alteration, Catalog, IdList, Ids, Layout, Snapshot, State, Version, Versions, Withdrawal,
 };
-use skyweave_protocol::{Ingest, Stopwatch, Withdraws};
+use skyweave_protocol::Ingest;
 use skyweave_query::{Plan, Task};
-use skyweave_store::fresh_id;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Writer;
 use super::commit::Pending;
-use super::withdrawing::check_all_found;
+use super::found_rows::{Amendments, Found, are_among};
+use super::turns::Contender;
 use crate::receipt::Stored;
 use crate::replication::staging::Staging;
 
@@ -36,33 +32,43 @@ pub(super) const IDS_PER_SEARCH: usize = 1 << 16;
 /// Many rows may share an id. Their tombstones are all in memory, at some 100 bytes each.
 const MOST_ROWS: usize = 4_000_000;
 
-/// Other batches wait for a reservation, so it is made only by a call that has lost so often.
-const DEFEATS_BEFORE_RESERVING: usize = 2;
-
-/// A reservation that has stood for this long is taken to be that of a gateway which has died.
-const LONGEST_RESERVATION: Duration = Duration::from_secs(2);
-const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(5);
+/// The records of the batches that have come since a look-up are read so many at a time.
+const RECORDS_PER_PAGE: usize = 512;
 
 /// What the attempts at one commit have found so far.
 #[derive(Default)]
-pub(super) struct LookUp {
-    /// The id, RA, declination, key, place and version of each row.
-    found: Vec<RecordBatch>,
-    /// What the last attempt said of those, and where their tombstones are staged.
-    last: Option<(Arc<Withdrawal>, Option<Arc<Staging>>)>,
-    defeats: usize,
-    pub(super) reservation: Option<Reservation>,
+pub(super) struct LookUp<'a> {
+    found: Found,
+    /// Whether that is to be mended. Otherwise the last attempt had no rows to look for.
+    has_searched: bool,
+    contender: Option<Contender<'a>>,
 }
 
-impl LookUp {
-    /// Notes the `verdict` on an attempt.
-    pub(super) fn note(&mut self, verdict: &Result<Stored>) {
-        let stale = verdict.as_ref().err().and_then(Error::what_is_stale);
-        self.defeats += usize::from(stale == Some(Stale::Rows));
-        if let Some((_, Some(staging))) = &self.last {
-            note_verdict(staging, verdict);
+impl LookUp<'_> {
+    /// Notes the `verdict` on an attempt, and fails if the call should give up.
+    pub(super) fn note(&mut self, verdict: &Result<Stored>) -> Result<()> {
+        self.found.stagings.iter().for_each(|staging| note_verdict(staging, verdict));
+        match (&mut self.contender, verdict.as_ref().err().and_then(Error::what_is_stale)) {
+            (Some(contender), Some(Stale::Rows)) => contender.note_defeat(Vec::new()),
+            _ => Ok(()),
         }
     }
+}
+
+/// Whether rows that were found in `catalog` at one version can be mended to be those of a later one.
+fn can_be_mended(catalog: &Catalog, after: Version, through: Version) -> bool {
+    use Alteration::*;
+    catalog.alterations(after, through).all(|alteration| match alteration {
+        // A merge changes neither ids nor positions.
+        Gained | Withdrawn | Retracted | Merged => true,
+        Created | Columns | Superseded => false,
+    })
+}
+
+/// Those of some `ids` that are also among the `listed`.
+fn shared_ids(ids: &IdList, listed: &ArrayRef) -> Result<ArrayRef> {
+    let ids = ids.column()?;
+    filter(&ids, &are_among(&ids, listed)?.into()).map_err(Error::internal)
 }
 
 /// Notes the `verdict` on an entry that named the tombstones in `staging`.
@@ -131,141 +137,114 @@ impl Writer {
         Ok(found)
     }
 
-    /// What the next attempt at `batch` is to withdraw, which are the rows that have the ids that are `sought`.
-    pub(super) async fn look_up(
+    /// What the next attempt at `batch` is to withdraw, which are the rows that have the ids that are
+    /// `sought`. This waits for its turn, and gives None if the attempt has lost already.
+    pub(super) async fn look_up_in_turn<'a>(
+        &'a self,
+        batch: &Pending<'_>,
+        sought: &IdList,
+        so_far: &mut LookUp<'a>,
+    ) -> Result<Option<Arc<Withdrawal>>> {
+        let (name, is_first) = (&batch.ingest.catalog, so_far.contender.is_none());
+        let mut contender = match so_far.contender.take() {
+            Some(contender) => contender,
+            None => {
+                let began = Instant::now();
+                self.look_up(batch, sought, so_far).await?;
+                let (range, took) = (so_far.found.withdrawal.sought, began.elapsed());
+                Contender::enter_for_rows(self, name, range, took).await
+            }
+        };
+        contender.await_turn().await?;
+        let is_outdated = |LookUp { found, has_searched, .. }: &LookUp<'_>| {
+            let state = self.view.roster.ledger.known();
+            *has_searched && state.may_have_outdated(name, &found.withdrawal)
+        };
+        if !is_first || is_outdated(so_far) {
+            self.look_up(batch, sought, so_far).await?;
+        }
+        // An entry may have many megabytes of ids, so one that is sure to be void is not proposed.
+        let has_lost = is_outdated(so_far);
+        let contender = so_far.contender.insert(contender);
+        if has_lost {
+            return contender.note_defeat(Vec::new()).map(|()| None);
+        }
+        so_far.found.stagings.iter().for_each(|staging| staging.note_proposed());
+        Ok(Some(Withdrawal { turn: contender.turn.id, ..so_far.found.withdrawal.clone() }.into()))
+    }
+
+    /// Brings what has been found `so_far` up to the latest version.
+    async fn look_up(
         &self,
         batch: &Pending<'_>,
         sought: &IdList,
-        so_far: &mut LookUp,
-    ) -> Result<Arc<Withdrawal>> {
-        let (Ingest { catalog: name, key, as_of, .. }, range) = (batch.ingest, sought.range()?);
-        if so_far.defeats >= DEFEATS_BEFORE_RESERVING {
-            self.reserve(name, range, so_far).await?;
-        }
+        so_far: &mut LookUp<'_>,
+    ) -> Result<()> {
+        let Ingest { catalog: name, key, as_of, .. } = batch.ingest;
         let state = self.view.roster.latest().await?;
         state.check_attempt(name, key, None, *as_of)?;
         let state = self.view.keys.recall_batch(state, (name, key, &[])).await?;
-        let (looked_at, reservation) =
-            (state.version(), so_far.reservation.map_or(0, |of| of.number));
-        let nothing = Withdrawal { looked_at, sought: range, reservation, ..Withdrawal::default() };
         let is_key_used = state.catalogs.earlier(name, key, None)?.is_some();
         // If the key is in use, the ledger only says whether this is the same.
-        let Some(catalog) = state.catalogs.get(name).filter(|_| !is_key_used) else {
-            so_far.last = None;
-            return Ok(nothing.into());
-        };
-        catalog.check_has_positions()?;
-        catalog.check_keeps_ids(state.catalogs.layout_of(name, &batch.target)?, true)?;
-
-        let stands =
-            |(last, _): &(Arc<Withdrawal>, _)| catalog.has_only_gained(last.looked_at, looked_at);
-        let last = so_far.last.take().filter(stands);
-        let since = last.as_ref().map_or(Version(0), |(last, _)| last.looked_at);
-        let Layout { id, ra, dec, .. } = *catalog.layout;
-        let new = self.rows_with_ids((&state, catalog), (sought, since), &[id, ra, dec]).await?;
-        if last.is_none() {
-            so_far.found.clear();
+        let catalog = state.catalogs.get(name).filter(|_| !is_key_used);
+        let earlier = Some(std::mem::take(&mut so_far.found)).filter(|_| so_far.has_searched);
+        so_far.has_searched = catalog.is_some();
+        if let Some(catalog) = catalog {
+            catalog.check_has_positions()?;
+            catalog.check_keeps_ids(state.catalogs.layout_of(name, &batch.target)?, true)?;
+            let earlier = earlier
+                .filter(|of| can_be_mended(catalog, of.withdrawal.looked_at, state.version()));
+            let last = earlier.as_ref().map(|of| &of.withdrawal);
+            let amendments = self.amendments((&state, catalog), sought, last).await?;
+            so_far.found = match earlier {
+                Some(found) if amendments.is_empty() && found.is_safe_in(&state) => found,
+                earlier => {
+                    let (call, earlier) = ((batch.ingest, sought), earlier.unwrap_or_default());
+                    Box::pin(self.amend(call, catalog, earlier, amendments)).await?
+                }
+            };
         }
-        let is_whole = |(last, _): &(Arc<Withdrawal>, _)| {
-            let mut copies = last.tombstones.iter().map(|segment| &segment.holders);
-            new.is_empty() && copies.all(|holders| state.are_safe(holders, last.since))
-        };
-        let (found, staging) = match last.filter(is_whole) {
-            Some((last, staging)) => (Arc::unwrap_or_clone(last), staging),
-            None => {
-                so_far.found.extend(new);
-                let rows = (catalog, so_far.found.clone());
-                Box::pin(self.stage_tombstones(batch.ingest, sought, rows)).await?
-            }
-        };
-        staging.iter().for_each(|staging| staging.note_proposed());
-        let withdrawal = Arc::new(Withdrawal { looked_at, sought: range, reservation, ..found });
-        Ok(so_far.last.insert((withdrawal, staging)).0.clone())
+        let withdrawal = &mut so_far.found.withdrawal;
+        (withdrawal.looked_at, withdrawal.sought) = (state.version(), sought.range()?);
+        Ok(())
     }
 
-    /// Stages the tombstones of the rows of `catalog` that were `found` for the ids that are `sought`.
-    pub(super) async fn stage_tombstones(
+    /// How the rows of `catalog` that have the ids that are `sought` differ from those of the `last` look-up.
+    async fn amendments(
         &self,
-        ingest: &Ingest,
+        of @ (_, catalog): (&State, &Catalog),
         sought: &IdList,
-        (catalog, found): (&Catalog, Vec<RecordBatch>),
-    ) -> Result<(Withdrawal, Option<Arc<Staging>>)> {
-        let (layout, name) = (catalog.layout.clone(), catalog.name.clone());
-        let required = (ingest.withdraws == Withdraws::Listed).then(|| sought.clone());
-        let make = move || {
-            let ids = IdList::of(&Vec::from_iter(found.iter().map(|rows| rows.column(0).clone())))?;
-            required.iter().try_for_each(|sought| check_all_found(&name, sought, &ids))?;
-            let Some(first) = found.first() else { return Ok(None) };
-            let rows = concat_batches(first.schema_ref(), &found).map_err(Error::internal)?;
-            let mut by_batch = BTreeMap::<Version, u64>::new();
-            for &version in rows.column(5).as_primitive::<UInt64Type>().values() {
-                *by_batch.entry(Version(version)).or_default() += 1;
-            }
-            Ok(Some((ids, Vec::from_iter(by_batch), tombstones_for(rows.columns(), &layout)?)))
-        };
-        let Some((ids, rows_by_batch, run)) = self.view.workers.lane(false).compute(make).await?
-        else {
-            return Ok(Default::default());
-        };
-        let rows = rows_by_batch.iter().map(|(_, rows)| rows).sum();
-        let sorted = self.sorter.as_sorted(run, rows, catalog.layout.of_tombstones());
-        let (state, untimed) = (self.view.roster.ledger.known(), &mut Stopwatch::start());
-        let (staging, tombstones, _) =
-            self.stage_in_cells((ingest, &sorted), state, true, untimed).await?;
-        let (epoch, since) = (staging.lease.epoch, staging.since);
-        let staged =
-            Withdrawal { ids, rows_by_batch, tombstones, epoch, since, ..Withdrawal::default() };
-        Ok((staged, Some(staging)))
+        last: Option<&Withdrawal>,
+    ) -> Result<Amendments> {
+        let Layout { id, ra, dec, .. } = *catalog.layout;
+        let since = last.map_or(Version(0), |last| last.looked_at);
+        let new = self.rows_with_ids(of, (sought, since), &[id, ra, dec]).await?;
+        let Some(last) = last else { return Ok(Amendments { new, ..Amendments::default() }) };
+        let batches = last.rows_by_batch.iter().map(|&(batch, _)| batch);
+        let retracted = batches.filter(|&batch| catalog.is_retracted(batch)).collect();
+        Ok(Amendments { new, retracted, withdrawn: self.withdrawn_since(of, last).await? })
     }
 
-    /// Reserves these `ids` of the catalog called `name`, once no other call has a reservation there.
-    async fn reserve(&self, name: &str, ids: Ids, so_far: &mut LookUp) -> Result<()> {
-        let number =
-            so_far.reservation.map_or_else(|| fresh_id().as_u64_pair().1, |own| own.number);
-        loop {
-            let state = self.await_reservation(name, Ids::ANY, Some(number)).await?;
-            let is_free = state.reservation_of(name, Ids::ANY).is_none();
-            let Some(catalog) = state.catalogs.get(name).filter(|_| is_free) else { return Ok(()) };
-            let own = so_far.reservation.insert(Reservation { catalog: catalog.id(), number, ids });
-            match self.view.roster.record(&Entry::Reserve(*own)).await {
-                Err(refusal) if refusal.what_is_stale() == Some(Stale::Rows) => {}
-                reserved => return reserved.map(drop),
-            }
+    /// Those of the ids of the `last` look-up whose rows other calls have withdrawn since.
+    async fn withdrawn_since(
+        &self,
+        (state, catalog): (&State, &Catalog),
+        last: &Withdrawal,
+    ) -> Result<IdList> {
+        let (mut after, mut withdrawn) = (last.looked_at, IdList::default());
+        while !last.ids.is_empty() && catalog.has_withdrawn_after(after) {
+            let page = self.view.keys.next_records(state, catalog, after, RECORDS_PER_PAGE).await?;
+            let Some(newest) = page.last() else { break };
+            after = newest.batch.version;
+            let ours = last.ids.clone();
+            let add = move || {
+                let (ours, lists) =
+                    (ours.column()?, page.iter().flat_map(|of| &of.batch.hidden.ids));
+                let shared = lists.map(|ids| shared_ids(ids, &ours));
+                IdList::of(&shared.chain([withdrawn.column()]).collect::<Result<Vec<_>>>()?)
+            };
+            withdrawn = self.view.workers.lane(false).compute(add).await?;
         }
-    }
-
-    /// Waits until none of these `ids` of the catalog called `name` is reserved, unless under its `own` number.
-    async fn await_reservation(&self, name: &str, ids: Ids, own: Option<u64>) -> Result<State> {
-        let (mut state, mut seen) = (self.view.roster.ledger.known(), None);
-        while let Some(other) = state.reservation_of(name, ids).filter(|of| Some(of.number) != own)
-        {
-            seen.take_if(|(number, _)| *number != other.number);
-            if seen.get_or_insert((other.number, Instant::now())).1.elapsed() > LONGEST_RESERVATION
-            {
-                self.end_reservation(other).await;
-            }
-            sleep(TIME_BETWEEN_LOOKS).await;
-            state = self.view.roster.latest().await?;
-        }
-        Ok(state)
-    }
-
-    /// Waits for whichever other call has reserved any ids of `batch`.
-    pub(super) async fn give_way(&self, batch: &Pending<'_>, so_far: &LookUp) -> Result<()> {
-        let (ids, own) = (batch.commit.fingerprint.ids, so_far.reservation.map(|own| own.number));
-        self.await_reservation(&batch.ingest.catalog, ids, own).await.map(drop)
-    }
-
-    /// Ends the reservation of a call that is over, unless its commit has done so.
-    pub(super) async fn end_own_reservation(&self, name: &str, own: Reservation) {
-        if self.view.roster.ledger.known().reservation_of(name, Ids::ANY) == Some(own) {
-            self.end_reservation(own).await;
-        }
-    }
-
-    /// If this fails, whoever meets the reservation next will end it.
-    async fn end_reservation(&self, reservation: Reservation) {
-        let ended = Entry::Reserve(Reservation { ids: Ids::NONE, ..reservation });
-        drop(self.view.roster.record(&ended).await);
+        Ok(withdrawn)
     }
 }

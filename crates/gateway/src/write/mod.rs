@@ -22,6 +22,7 @@ mod cells;
 mod changes;
 mod commit;
 mod fits;
+mod found_rows;
 mod group;
 mod group_line;
 mod handover;
@@ -43,6 +44,7 @@ mod settling;
 mod shares;
 mod taken_out;
 mod turns;
+mod waiting;
 mod withdrawing;
 mod withdrawn_ids;
 
@@ -58,6 +60,7 @@ use self::pacing::Pacing;
 use self::relief::Relief;
 use self::shares::Shares;
 use self::turns::LocalTurns;
+use self::waiting::Watches;
 use crate::read::Reader;
 use crate::receipt::{Arrival, Receipts, Wait};
 use crate::replication::Stager;
@@ -81,6 +84,7 @@ pub(crate) struct Writer {
     relief: Relief,
     shares: Shares,
     turns: LocalTurns,
+    watches: Arc<Watches>,
     /// What the columns take of the new catalogs that are being proposed.
     proposed_heading_bytes: Arc<AtomicUsize>,
 }
@@ -109,6 +113,7 @@ impl Writer {
             relief: Relief::default(),
             shares,
             turns,
+            watches: Arc::default(),
             proposed_heading_bytes,
         }
     }

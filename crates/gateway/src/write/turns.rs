@@ -1,30 +1,32 @@
-//! Letting [associations](super::association) take turns where their rows are near each other.
+//! Letting calls take turns that change objects near each other, or rows with the same ids.
 //!
 //! Of two that race, the ledger takes only the first. Within a gateway, the second therefore waits.
 //! Gateways just race, which costs nothing while they seldom meet. But a slow group would lose to
 //! quick ones for ever. So one that has been kept back for long joins
-//! [a queue](skyweave_ledger::Turns) in the ledger, and later groups wait for it.
+//! [a queue](skyweave_ledger::Turns) in the ledger, and later groups [wait](super::waiting) for it. It
+//! renews its turn for as long as its call is alive. A withdrawal or an upsert is a group of one.
 //!
 //! At first they wait only as long as a sound gateway could need. A group that is too slow for that is
 //! refused, so that its senders try another gateway. A batch that comes back has found no better one,
 //! and gets a long turn. See journal/0610-a-long-turn-for-a-batch-that-comes-back.md.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Entry, Fingerprint, Queueing, Spots, Turn};
+use skyweave_ledger::{Entry, Fingerprint, Ids, Queueing, Spots, Turn};
 use skyweave_protocol::{MOST_ROWS_OF_A_VISIT, Priority};
+use skyweave_sky::Radius;
 use skyweave_store::fresh_id;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Writer;
+use super::waiting::RENEW_EVERY;
 use crate::view::roster::Roster;
 
-/// A group joins the queue once it has lost or waited this often, and for this long. A queue moves
+/// A group with objects joins the queue once it has lost or waited this often, and for this long. A queue moves
 /// at the pace of its slowest gateway, so one that formed sooner would not dissolve under load.
 const SETBACKS_BEFORE_QUEUING: u32 = 2;
 const TIME_BEFORE_QUEUING: Duration = Duration::from_secs(1);
@@ -34,23 +36,20 @@ const TIME_BEFORE_QUEUING: Duration = Duration::from_secs(1);
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const ATTEMPTS_IN_A_TURN: u32 = 4;
 
+/// A change of rows gets this much instead of the least, and as long as its first look-up took.
+const LEAST_PATIENCE_FOR_ROWS: Duration = Duration::from_secs(2);
+
 /// But they wait no longer than this, and so much for each of its rows.
 const MOST_PATIENCE: Duration = Duration::from_secs(4);
 const MOST_PATIENCE_PER_ROW: Duration = Duration::from_micros(15);
 
-/// Or this long, for a batch that has come back.
+/// Or this long, for a batch that has come back or a change of rows.
 const LONG_TURN: Duration = Duration::from_secs(30);
-
-/// A gateway says this often that it still needs its turn. Others end one of which they hear nothing.
-const RENEW_EVERY: Duration = Duration::from_secs(1);
-const MOST_SILENCE: Duration = Duration::from_secs(4);
 
 const MOST_BATCHES_REMEMBERED: usize = 4096;
 
 /// A group is refused once it has lost so many attempts that it could not have made in a turn, or whole turns.
 const MOST_OVERRUNS: u32 = 2;
-
-const LEAST_TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(2);
 
 /// What one gateway knows of its own groups.
 #[derive(Default)]
@@ -76,7 +75,7 @@ impl LocalTurns {
         all.len() < before
     }
 
-    /// Waits for all the earlier ones that are near `turn`. It lasts until the guard is dropped.
+    /// Waits for all the earlier rivals of `turn`. It lasts until the guard is dropped.
     async fn take(&self, turn: &Turn) -> DropGuard {
         let ended = CancellationToken::new();
         let guard = ended.clone().drop_guard();
@@ -88,7 +87,7 @@ impl LocalTurns {
             earlier
         };
         for (other, ended) in earlier {
-            if other.catalog == turn.catalog && other.spots.are_near(&turn.spots) {
+            if other.is_rival_of(turn) {
                 metrics::counter!("skyweave_association_waits_total").increment(1);
                 ended.cancelled().await;
             }
@@ -97,17 +96,23 @@ impl LocalTurns {
     }
 }
 
+/// When a contender joins the queue, and for how long others then wait for it.
+struct Manners {
+    setbacks_before_queuing: u32,
+    time_before_queuing: Duration,
+    least_patience: Duration,
+    longest_turn: Duration,
+}
+
 /// A group that has no rival in its own gateway, from its first attempt until its last.
 pub(super) struct Contender<'a> {
     pub(super) turn: Turn,
-    roster: &'a Arc<Roster>,
-    local_turns: &'a LocalTurns,
-    has_come_back: bool,
+    writer: &'a Writer,
+    manners: Manners,
     /// Whether an attempt takes so long that it first lets the rivals finish that are under way.
     is_slow: bool,
     setbacks: u32,
     overruns: u32,
-    longest_turn: Duration,
     entered: Instant,
     attempt_began: Instant,
     /// Once it has joined the queue, this takes it out again when it is dropped.
@@ -123,28 +128,57 @@ impl<'a> Contender<'a> {
         batches: Vec<Fingerprint>,
         spots: Spots,
     ) -> Self {
-        let (id, catalog) = (fresh_id().as_u128(), catalog.to_owned());
-        let local_turns = &writer.turns;
-        let has_come_back = local_turns.take_back(&batches);
+        let has_come_back = writer.turns.take_back(&batches);
         let rows = batches.iter().map(|batch| batch.rows).sum::<u64>().min(MOST_ROWS_OF_A_VISIT);
         // An embedded store has no other gateway to send them to.
         let longest_turn = match has_come_back || writer.view.is_embedded() {
             true => LONG_TURN,
             false => MOST_PATIENCE + MOST_PATIENCE_PER_ROW * rows as u32,
         };
-        let patience = if has_come_back { LONG_TURN } else { LEAST_PATIENCE };
-        let turn = Turn { id, catalog, spots, patience };
-        let _local_turn = local_turns.take(&turn).await;
+        let (setbacks_before_queuing, time_before_queuing, patience) = match has_come_back {
+            true => (0, Duration::ZERO, LONG_TURN),
+            false => (SETBACKS_BEFORE_QUEUING, TIME_BEFORE_QUEUING, LEAST_PATIENCE),
+        };
+        let least_patience = LEAST_PATIENCE;
+        let manners =
+            Manners { setbacks_before_queuing, time_before_queuing, least_patience, longest_turn };
+        let (id, catalog) = (fresh_id().as_u128(), catalog.to_owned());
+        let turn = Turn { id, catalog, spots, patience, ids: None };
+        Self { is_slow: has_come_back, ..Self::enter_with(writer, turn, manners).await }
+    }
+
+    /// Waits for the gateway's earlier changes of any of these `ids`, whose first look-up `took` so long.
+    ///
+    /// Any batch with such an id defeats it, so it joins the queue at its first setback.
+    pub(super) async fn enter_for_rows(
+        writer: &'a Writer,
+        catalog: &str,
+        ids: Ids,
+        took: Duration,
+    ) -> Self {
+        let patience = LONG_TURN.min(LEAST_PATIENCE_FOR_ROWS + took);
+        let manners = Manners {
+            setbacks_before_queuing: 1,
+            time_before_queuing: Duration::ZERO,
+            least_patience: patience,
+            longest_turn: LONG_TURN,
+        };
+        let (id, catalog) = (fresh_id().as_u128(), catalog.to_owned());
+        let spots = Spots::of(&[], Radius::ZERO);
+        let turn = Turn { id, catalog, spots, patience, ids: Some(ids) };
+        Self::enter_with(writer, turn, manners).await
+    }
+
+    async fn enter_with(writer: &'a Writer, turn: Turn, manners: Manners) -> Self {
+        let _local_turn = writer.turns.take(&turn).await;
         let entered = Instant::now();
         Self {
             turn,
-            roster: &writer.view.roster,
-            local_turns,
-            has_come_back,
-            is_slow: has_come_back,
+            writer,
+            manners,
+            is_slow: false,
             setbacks: 0,
             overruns: 0,
-            longest_turn,
             entered,
             attempt_began: entered,
             leaving: None,
@@ -152,42 +186,46 @@ impl<'a> Contender<'a> {
         }
     }
 
-    /// Notes that a rival has changed objects nearby since its last attempt began, and fails if it should give up.
+    /// Notes that a rival has spoilt its last attempt, and fails if it should give up.
+    /// Its `batches` then get a long turn if they come back.
     pub(super) fn note_defeat(&mut self, batches: Vec<Fingerprint>) -> Result<()> {
+        let Manners { least_patience, longest_turn, .. } = self.manners;
         let took = self.attempt_began.elapsed();
         self.setbacks += 1;
         self.is_slow |= took > LEAST_PATIENCE;
         let has_lost_a_turn = self.leaving.is_some()
-            && self.turn.patience == self.longest_turn
-            && !self.roster.ledger.known().turns.has(&self.turn);
-        self.overruns += u32::from(took > self.longest_turn || has_lost_a_turn);
-        self.turn.patience = self.longest_turn.min(LEAST_PATIENCE + ATTEMPTS_IN_A_TURN * took);
+            && self.turn.patience == longest_turn
+            && !self.writer.view.roster.ledger.known().turns.has(&self.turn);
+        self.overruns += u32::from(took > longest_turn || has_lost_a_turn);
+        self.turn.patience = longest_turn.min(least_patience + ATTEMPTS_IN_A_TURN * took);
         if self.overruns < MOST_OVERRUNS {
             return Ok(());
         } else if took < LONG_TURN {
-            self.local_turns.note_sent_away(batches);
+            self.writer.turns.note_sent_away(batches);
         }
+        let sought = self.turn.ids.map_or("objects", |_| "earlier rows");
         Err(Error::unavailable(format!(
-            "the gateway needs {took:.0?} to find the batch's objects, and other senders keep adding \
-             objects there meanwhile; try another gateway, or send smaller batches"
+            "the gateway needs {took:.0?} to find the batch's {sought}, and other senders keep \
+             changing those meanwhile; try another gateway, or send smaller batches"
         )))
     }
 
     /// Ends when it may make an attempt. That is at once, unless it has met rivals.
     pub(super) async fn await_turn(&mut self) -> Result<()> {
+        let roster = &self.writer.view.roster;
         loop {
-            let turns = self.roster.ledger.known().turns;
-            let is_starving = self.setbacks >= SETBACKS_BEFORE_QUEUING
-                && self.entered.elapsed() >= TIME_BEFORE_QUEUING;
-            if (is_starving || self.has_come_back) && !turns.has(&self.turn) {
+            let turns = roster.ledger.look_at(|state| state.turns.clone());
+            let is_starving = self.setbacks >= self.manners.setbacks_before_queuing
+                && self.entered.elapsed() >= self.manners.time_before_queuing;
+            if is_starving && !turns.has(&self.turn) {
                 self.join_queue().await?;
                 if self.is_slow {
                     // A rival that is under way already would cost it a whole attempt.
                     sleep(LEAST_PATIENCE).await;
-                    self.roster.latest().await?;
+                    roster.latest().await?;
                 }
             } else if let Some(ahead) = turns.ahead_of(&self.turn) {
-                self.outwait(ahead).await?;
+                self.writer.outwait(ahead).await?;
                 self.setbacks += 1;
             } else {
                 self.attempt_began = Instant::now();
@@ -198,11 +236,13 @@ impl<'a> Contender<'a> {
 
     async fn join_queue(&mut self) -> Result<()> {
         metrics::counter!("skyweave_association_turns_total").increment(1);
+        let roster = &self.writer.view.roster;
         self.leaving.get_or_insert_with(|| {
-            let (roster, turn) = (self.roster.clone(), self.turn.clone());
+            let (roster, turn) = (roster.clone(), self.turn.clone());
             let ended = CancellationToken::new();
             let guard = ended.clone().drop_guard();
-            Priority::current().runtime().spawn(async move {
+            // A low thread may get no core for longer than others take for a sign of death.
+            Priority::High.runtime().spawn(async move {
                 keep_renewing(&roster, turn.clone(), &ended).await;
                 // A commit ends its own turn. If this fails, those who wait will end it.
                 if roster.ledger.known().turns.has(&turn) {
@@ -211,33 +251,7 @@ impl<'a> Contender<'a> {
             });
             guard
         });
-        self.roster.record(&Entry::Turn(Queueing::Ask(self.turn.clone()))).await.map(drop)
-    }
-
-    /// Waits until the turn `ahead` has ended. It ends that itself if it takes too long, or is not renewed.
-    async fn outwait(&self, ahead: &Turn) -> Result<()> {
-        let deadline = Instant::now() + ahead.patience;
-        let patience = || Some(self.roster.ledger.known().turns.get(ahead.id)?.patience);
-        while let last @ Some(_) = patience() {
-            let news = async {
-                while patience() == last {
-                    self.roster.next().await?;
-                    sleep(LEAST_TIME_BETWEEN_LOOKS).await;
-                }
-                Ok::<_, Error>(())
-            };
-            match timeout_at(deadline.min(Instant::now() + MOST_SILENCE), news).await {
-                Ok(heard) => heard?,
-                Err(_) => {
-                    return self
-                        .roster
-                        .record(&Entry::Turn(Queueing::End(ahead.id)))
-                        .await
-                        .map(drop);
-                }
-            }
-        }
-        Ok(())
+        roster.record(&Entry::Turn(Queueing::Ask(self.turn.clone()))).await.map(drop)
     }
 }
 

@@ -20,6 +20,7 @@ mod objects;
 mod overtaken;
 mod parts;
 mod repeats;
+mod row_turns;
 mod shortage;
 mod site;
 mod slow_link;

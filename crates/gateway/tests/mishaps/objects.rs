@@ -49,6 +49,7 @@ async fn the_turn_of_a_gateway_that_has_died_holds_up_only_one_batch() {
         catalog: "night".into(),
         spots,
         patience,
+        ids: None,
     })))
     .await;
     site.gateway().version().await.unwrap();
@@ -163,6 +164,7 @@ async fn a_long_turn_ends_within_seconds_if_its_gateway_has_died() {
         catalog: "night".into(),
         spots,
         patience,
+        ids: None,
     })))
     .await;
     site.gateway().version().await.unwrap();
