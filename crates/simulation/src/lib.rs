@@ -26,6 +26,7 @@ mod links;
 mod network;
 mod peak;
 mod process;
+mod racing;
 mod requests;
 mod routes;
 mod setup;
@@ -52,6 +53,7 @@ pub use crate::backlog::Work;
 pub use crate::checkers::Promise;
 use crate::dice::Dice;
 pub use crate::peak::{Blow, Night};
+pub use crate::racing::{MOST_CHANGES_AHEAD, Race};
 pub use crate::setup::{
     FIRST_LARGE_SEED, SEEDS_SHORT_OF_RACKS, SEEDS_WITH_A_WRONG_RACK, SEEDS_WITH_OBJECTS,
     SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION, SEEDS_WITH_SURVEYS, SEEDS_WITH_TURNS,
@@ -164,6 +166,15 @@ pub fn run_strained(seed: u64, strain: Strain) -> (Outcome, Toll) {
     let mut toll = Toll::default();
     let play = |trace| toll = strain::play(&world::World::for_whole_visits(seed, trace), strain);
     (traced(seed, None, play), toll)
+}
+
+/// Has withdrawals, upserts and plain batches race for one catalog. If it `has_deaths`, callers and gateways die meanwhile.
+pub fn run_race(seed: u64, has_deaths: bool) -> (Outcome, Race) {
+    let mut race = Race::default();
+    let play = |trace| {
+        race = racing::play(&world::World::at_peak(seed, Night::WholeVisits, trace), has_deaths);
+    };
+    (traced(seed, None, play), race)
 }
 
 fn traced(seed: u64, filter: Option<&str>, play: impl FnOnce(Arc<Trace>) + Send) -> Outcome {

@@ -7,9 +7,10 @@ use std::ops::Range;
 use std::process::Command;
 
 use skyweave_simulation::{
-    Blow, Bug, FIRST_LARGE_SEED, Night, Outcome, Promise, SEEDS_SHORT_OF_RACKS,
+    Blow, Bug, FIRST_LARGE_SEED, MOST_CHANGES_AHEAD, Night, Outcome, Promise, SEEDS_SHORT_OF_RACKS,
     SEEDS_WITH_A_WRONG_RACK, SEEDS_WITH_OBJECTS, SEEDS_WITH_OVERTAKING, SEEDS_WITH_RETENTION,
     SEEDS_WITH_SURVEYS, SEEDS_WITH_TURNS, SEEDS_WITH_WITHDRAWALS, reach, run, run_all, run_peak,
+    run_race,
 };
 
 #[global_allocator]
@@ -173,6 +174,25 @@ fn withdrawals_and_upserts_keep_every_promise_too() {
     ];
     let first = SEEDS_WITH_WITHDRAWALS.start;
     assert_keep_promises_and_reach(first..first + 120, &reached);
+}
+
+#[test]
+fn every_racing_change_and_batch_commits_within_a_few_turns_of_others() {
+    std::thread::scope(|scope| {
+        for (seed, has_deaths) in (0..4).map(|seed| (seed, seed % 2 == 1)) {
+            scope.spawn(move || {
+                let (outcome, race) = run_race(seed, has_deaths);
+                assert_eq!(outcome.violation, None);
+                assert_eq!((race.failures, race.turns_left), (0, 0), "seed {seed}");
+                let killed = outcome.counts.get("gateways killed in a race").copied().unwrap_or(0);
+                assert_eq!(killed, if has_deaths { 2 } else { 0 }, "seed {seed}");
+                // A call whose gateway dies queues again at another.
+                let places = 1 + killed as usize;
+                let most = race.most_ahead_of_a_change.max(race.most_ahead_of_a_batch);
+                assert!(most <= places * MOST_CHANGES_AHEAD, "seed {seed}: {race:?}");
+            });
+        }
+    });
 }
 
 #[test]

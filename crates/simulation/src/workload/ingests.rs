@@ -117,7 +117,7 @@ impl Client {
         join_all((0..sent).map(|index| self.send(part(index).into()))).await;
     }
 
-    pub(super) fn key(&self) -> String {
+    pub(crate) fn key(&self) -> String {
         format!("key{:x}", self.world.dice.id() as u64 >> 16)
     }
 
@@ -185,7 +185,7 @@ impl Client {
         self.send_within(PATIENCE, parcel.into(), matches.collect()).await
     }
 
-    async fn send_within(
+    pub(crate) async fn send_within(
         &self,
         patience: Duration,
         parcel: Arc<Parcel>,
