@@ -26,6 +26,9 @@ After that minute it knows no time. A batch without a stamp would count as older
 The seeds from 490000 give a whole rack the wrong time, and cut it off often. Seed 490041 broke the first version of this fix. The wrong rack was the first to join a new cluster, and so was all of it.
 Until a cluster has a version, only the entries that need a time now get one, and those wait for the cluster to be complete.
 
+Seed 490209 drained a cluster until two racks were half of it. One of the two was slow, and the tie went to the earlier time. Now a tie leaves the time unknown, as long as some rack is silent.
+With the demand for half of the racks taken out again, and answers kept for ten seconds as before, 12 of the first 40 seeds failed.
+
 ## What it does not cover
 
-Two votes cannot outvote a slow clock, and the tie goes to the earlier time. That takes a cluster of under five racks, some of which are silent.
+If every voter has been heard and half of them are wrong, the earlier time wins. One machine can do that only in a cluster of two machines.

@@ -304,7 +304,10 @@ impl World {
         let (entry, stamp) = Entry::decode_stamped(position, bytes).expect("the truth can be read");
         self.trace.mix(bytes);
         let mut start = self.history.lock().state.clone();
-        stamp.into_iter().for_each(|stamp| start.hear_time(stamp));
+        if let Some(stamp) = stamp {
+            crate::checkers::times::on_stamp(self, stamp.time);
+            start.hear_time(stamp);
+        }
         let applied = |entry: Entry, number: Option<usize>| {
             let (mut after, before) = (start.clone(), self.history.lock().state.clone());
             let outcome = after.judge(position, entry.clone()).ok();

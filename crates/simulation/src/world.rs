@@ -115,8 +115,7 @@ impl World {
                 || (SEEDS_WITH_WITHDRAWALS.contains(&seed) && seed % 5 == 1),
             wrong_clock: Some((
                 [Host::Gateway(0), Host::Gateway(1), Host::Node(0)][(seed % 3) as usize],
-                // Fewer racks cannot outvote a slow one while another is silent.
-                seed % 5 < 3 || (has_wrong_rack && setup.racks < 5),
+                seed % 5 < 3,
             )),
             has_late_handovers: true,
             has_overtaking: SEEDS_WITH_OVERTAKING.contains(&seed),

@@ -42,6 +42,14 @@ impl World {
     }
 }
 
+/// The ledger's time never goes back, which hides a slow stamp until an idle hour has a batch dated, and retracted, too early.
+pub(crate) fn on_stamp(world: &World, time: Time) {
+    let now = world.true_time();
+    if world.has_wrong_rack && (time.since(now) > MOST_AHEAD || now.since(time) > MOST_BEHIND) {
+        world.trace.violate(Promise::Times, format!("an entry has the stamp {time} at {now}"));
+    }
+}
+
 pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
     // A planted bug may take an entry's stamp away.
     if after.version() == before.version() || world.bug.is_some() {

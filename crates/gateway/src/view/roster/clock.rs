@@ -22,6 +22,9 @@ const ANSWERS_LAST_FOR: Duration = Duration::from_secs(60);
 /// A process's sense of how long ago an answer came may leap. Past this, it counts only as far as its clock agrees.
 const LONGEST_TRUSTED: Duration = Duration::from_secs(2);
 
+/// Two clocks that are further apart than this are not merely inexact.
+const MOST_APART: Duration = Duration::from_secs(60);
+
 /// What a node's clock said, at some moment between the question and the answer.
 struct Answer {
     time: Time,
@@ -79,10 +82,11 @@ impl Clock {
     pub(crate) fn read(&self, members: &Members) -> Option<Reading> {
         // An answer that cannot be moved on to the present would pass for a slow clock.
         let (own, mut votes) = [true, false].into_iter().find_map(|only_exact| {
-            let (own, votes, voters) = self.votes(members, only_exact);
+            let (own, mut votes, voters) = self.votes(members, only_exact);
             // Two votes outvote a fast clock, but it takes three to outvote a slow one.
             let needed = voters.div_ceil(2).max(voters.min(2 + usize::from(only_exact)));
-            (votes.len() >= needed).then_some((own, votes))
+            let is_undecided = votes.len() < voters && is_tied(&mut votes);
+            (votes.len() >= needed && !is_undecided).then_some((own, votes))
         })?;
         let Opinion { earliest, latest, .. } = median(&mut votes)?;
         let now = if (earliest..=latest).contains(&own) { own } else { earliest };
@@ -123,6 +127,15 @@ impl Clock {
         }
         (own, racks.values_mut().filter_map(|rack| median(rack)).collect(), racks.len())
     }
+}
+
+/// Whether half of the `votes` are far behind the others. Only a silent voter could say which half is wrong.
+fn is_tied(votes: &mut [Opinion]) -> bool {
+    votes.sort_unstable_by_key(|vote| vote.earliest);
+    let (earlier, later) = votes.split_at(votes.len() / 2);
+    let is_apart =
+        |(one, other): (&Opinion, &Opinion)| other.earliest.since(one.latest) > MOST_APART;
+    earlier.len() == later.len() && earlier.last().zip(later.first()).is_some_and(is_apart)
 }
 
 /// A tie goes to the earlier time, for a ledger's time never goes back.
@@ -219,6 +232,17 @@ mod tests {
         for seconds in [8, 100] {
             tokio::time::sleep(Duration::from_secs(seconds)).await;
             cluster.hear(&[999, 1000, 1000]);
+            assert_eq!(cluster.now(), Some(cluster.time(1000)));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_racks_that_disagree_wait_for_the_third() {
+        let cluster = Cluster::new(999, 3, 1);
+        cluster.hear(&[999, 1000]);
+        assert_eq!(cluster.now(), None);
+        for hours in [&[1000, 1000][..], &[999, 1000, 1000]] {
+            cluster.hear(hours);
             assert_eq!(cluster.now(), Some(cluster.time(1000)));
         }
     }
