@@ -134,6 +134,19 @@ def test_a_lost_place_is_asked_for_and_expired_matches_are_null(site):
     assert [message["matches"] for message in published(site)[1:]] == [None, None, {}]
 
 
+def test_what_is_left_of_an_expired_batch_is_sent(site):
+    site.broker.create("out")
+    site.sky.ingest("alerts", visit(1, 2))
+    site.sky.ingest("alerts", visit(3, 4), key="later")
+    site.sky.expire(before=site.sky.withdraw("alerts", [1, 3]))
+    site.sky.retract("alerts", "later")
+    site.sky.ingest("alerts", visit(5))
+    with site.running("publish") as process:
+        site.wait_for(process, lambda: "beginning again" in process.log() or published(site))
+        assert "beginning again" not in process.log()
+        assert ids_once_it_has(site, process, 5) == [2, 4, 5]
+
+
 def test_no_row_overtakes_one_that_the_broker_has_refused(site):
     site.broker.create("out")
     for first in range(0, 12_000, 4000):

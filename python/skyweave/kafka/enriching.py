@@ -80,12 +80,13 @@ def enriched(sky: Sky, settings: Publishing, change: Change, id: str) -> Enriche
     """Reads the batch of a `change`, unless it was retracted and its rows have expired since."""
     catalog = settings.catalog
     receipt = receipt_at(sky, catalog, change)
-    try:
-        rows = rows_at(sky, catalog, change)
-    except NotFound:
-        if receipt.retracted and receipt.expired:
-            return None
-        raise
+    rows = (
+        _rows_left(sky, catalog, change, receipt)
+        if receipt.expired
+        else rows_at(sky, catalog, change)
+    )
+    if rows is None:
+        return None
     heading = encoded({"catalog": catalog, "batch": change.key, "version": change.version})
     matches = objects = None
     if not receipt.expired:
@@ -94,6 +95,19 @@ def enriched(sky: Sky, settings: Publishing, change: Change, id: str) -> Enriche
             receipt_at(sky, catalog, change)  # This raises if a restore or a drop is the cause.
         objects = None if receipt._objects is None else _objects(sky, catalog, change, rows)
     return Enriched(heading[:-1].encode(), rows, id, matches, objects)
+
+
+def _rows_left(sky: Sky, catalog: str, change: Change, receipt: Receipt) -> pa.Table | None:
+    """Those that the last version with an expired batch has of it, unless that has expired too."""
+    last = receipt.retracted_at - 1 if receipt.retracted_at else sky.search(catalog).version
+    try:
+        rows = sky.search(catalog, batch=change.key, at=last).to_arrow()
+    except NotFound:
+        if not receipt.retracted:
+            raise
+        rows = None
+    receipt_at(sky, catalog, change)  # This raises if a restore or a drop came in between.
+    return rows
 
 
 def _pairs(receipt: Receipt, name: str) -> pa.Table | None:
