@@ -23,4 +23,4 @@ A row follows only the merges between its own version and the one that is read. 
 - Otherwise each request to a node carries the catalog's list once, and each row that is read costs a binary search.
 - `object_id = 17` still uses the column's index. It asks for the duplicates that may have become 17 too. My first version gave such a column no outline, which silently turned the index off.
 
-The list never shrinks, so a catalog may have a million merged objects, and more are refused. Rewrites could apply the merges that are older than every kept version, and the ledger could then forget those. That is not built.
+The list never shrinks, so a catalog may have a million merged objects, and more are refused. Rewrites could apply the merges that are older than every kept version, and the ledger could then forget those. [That was built later.](bugs/millionth_merge_ends_merging_for_good.md)

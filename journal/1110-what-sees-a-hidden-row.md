@@ -43,7 +43,7 @@ A new way to change rows then does not compile until every caller has said what 
 - **An unflushed row** is given the tombstones of the cells in its log segment's footprint.
 - **A row that an upsert has moved** is two rows. The tombstone has the old position, and hides only older versions, so the new row is never hidden even if it has not moved.
 
-`tests/cluster/test_hidden_rows.py` has all of these but a coarse segment, which takes a store of 100,000 segments. It has segments of split cells, which the same code reads.
+`tests/cluster/test_hidden_rows.py` has all of these but a coarse segment, which takes a store of 100,000 segments. `test_small_catalogs.py` has such a store, and withdraws rows of a small coarse segment there. No test has a coarse one that is large enough to be fetched in part.
 
 ## What else was tried
 

@@ -49,6 +49,12 @@ def test_a_small_catalog_takes_few_segments_until_batches_are_matched_with_it(tm
         check("gathered", pa.concat_tables(parts))
         assert sky.search("gathered", at=versions[0]).count() == ROWS
 
+        # A coarse segment is read with its tombstones, until the steward divides it for them.
+        sky.withdraw("coarse", first["id"][:500])
+        for radius in (5, 20):
+            found = sky.match("stars", "coarse", radius, find="nearest").to_arrow()
+            brute_force.assert_same(found, brute_force.match(stars, first[500:], radius, "nearest"))
+
         visit = patch(5)
         receipt = sky.ingest("visits", visit, radius={"gathered": 5})
         expected = brute_force.match(visit, pa.concat_tables(parts), 5)

@@ -39,3 +39,22 @@ async fn a_call_from_before_the_record_is_settled_by_its_key_unless_that_came_si
     assert_eq!(settle("second").await, Ok(CallOutcome::Forgotten));
     assert_eq!(settle("third").await, Ok(CallOutcome::Nothing));
 }
+
+#[tokio::test]
+async fn a_gateway_that_has_just_started_never_lets_a_stored_call_begin_again_after_a_drop() {
+    for is_forgotten in [false, true] {
+        let site = Site::with_stars().await;
+        let ingest = Ingest { call: Some(7), as_of: Version(1), ..Ingest::new("stars", "second") };
+        site.gateway().ingest(ingest.clone(), stars()).await.unwrap();
+        site.gateway().change(Change::Drop("stars".into()), Version(2).into()).await.unwrap();
+        if is_forgotten {
+            site.gateway().change(Change::Expire(Version(3)), Version(3).into()).await.unwrap();
+        }
+        site.fold().await;
+        let refusal = site.another_gateway().ingest(ingest.clone(), stars()).await.err().unwrap();
+        assert!(refusal.is_overtaken() && !refusal.is_outdated(), "{refusal}");
+        let outcome = site.another_gateway().settle(7, Version(1).into(), Some(ingest)).await;
+        assert_eq!(outcome, Ok(CallOutcome::Forgotten));
+        assert_eq!(site.state().await.version(), Version(3));
+    }
+}
