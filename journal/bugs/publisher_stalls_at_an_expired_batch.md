@@ -6,7 +6,7 @@
 
 **Cause.** The fix for [batches that were followed short](expired_batch_is_followed_short.md) refuses to give such a batch unless a version is named. The publisher had relied on getting the rows that are left.
 
-**Fix.** It names the last version that has the batch.
+**Fix.** It names the last version that has the batch. So does the consumer, which had fallen back on reading its partition again.
 
 **Test.** `test_what_is_left_of_an_expired_batch_is_sent` in [`test_publishing.py`](../../tests/kafka/test_publishing.py).
 

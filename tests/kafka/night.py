@@ -93,9 +93,8 @@ class Night:
         batch = self._dice.choice(
             [it for it in sky.batches("alerts") if it.rows and not it.retracted]
         )
-        self.record.taken_out.update(
-            sky.search("alerts", batch=batch.key).to_arrow()["candid"].to_pylist()
-        )
+        rows = sky.search("alerts", batch=batch.key, at=sky.search("alerts").version).to_arrow()
+        self.record.taken_out.update(rows["candid"].to_pylist())
         sky.retract("alerts", batch.key)
         ids = self._wait_until(self._site.ids)[-3:]
         self.record.taken_out.update(ids)

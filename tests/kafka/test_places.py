@@ -94,6 +94,16 @@ def test_it_goes_on_from_the_place_of_the_last_release(site, is_gone):
         site.check_stores(process, [4] if is_gone else [0, 1, 2, 4])
 
 
+def test_a_last_batch_that_has_expired_and_lost_a_row_still_gives_the_place(site):
+    site.broker.create("in")
+    site.broker.send("in", alerts(range(4)))
+    site.sky.ingest("alerts", rows(range(3)), key="kafka/in/0/first", id="candid")
+    site.sky.expire(before=site.sky.withdraw("alerts", [0]))
+    with site.running("consume") as process:
+        site.check_stores(process, [1, 2, 3])
+        assert "in/0 from 3" in process.log()
+
+
 def test_a_partition_that_is_added_is_read_and_an_aborted_transaction_is_not(site):
     site.broker.create("in", 2)
     with closing(Proxy(site.broker)) as proxy:

@@ -17,6 +17,13 @@ def summary_of(sky: Sky, catalog: str) -> Catalog | None:
     return next((own for own in sky.catalogs() if own.name == catalog), None)
 
 
+def version_to_read(sky: Sky, catalog: str, batch: Receipt) -> int:
+    """That of the `batch` or, once that has expired, the last that has any of it."""
+    if not batch.expired:
+        return batch.version
+    return batch.retracted_at - 1 if batch.retracted_at else sky.search(catalog).version
+
+
 class Link(NamedTuple):
     """One stored batch. No batch of a restored store is equal to one that was lost."""
 

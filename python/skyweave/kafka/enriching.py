@@ -12,6 +12,7 @@ from skyweave import Change, NotFound, OutcomeUnknown, Receipt, Sky, Unavailable
 from skyweave._follower import receipt_at, rows_at
 from skyweave.kafka.alerts import OFFSET
 from skyweave.kafka.as_json import encoded, objects_of
+from skyweave.kafka.chain import version_to_read
 from skyweave.kafka.settings import Publishing
 
 _log = logging.getLogger(__package__)
@@ -99,7 +100,7 @@ def enriched(sky: Sky, settings: Publishing, change: Change, id: str) -> Enriche
 
 def _rows_left(sky: Sky, catalog: str, change: Change, receipt: Receipt) -> pa.Table | None:
     """Those that the last version with an expired batch has of it, unless that has expired too."""
-    last = receipt.retracted_at - 1 if receipt.retracted_at else sky.search(catalog).version
+    last = version_to_read(sky, catalog, receipt)
     try:
         rows = sky.search(catalog, batch=change.key, at=last).to_arrow()
     except NotFound:

@@ -19,7 +19,7 @@ from confluent_kafka import KafkaException, Message, TopicPartition
 from skyweave import NotFound, Sky
 from skyweave.kafka.alerts import OFFSET, read
 from skyweave.kafka.bad_messages import BadMessages
-from skyweave.kafka.chain import Chain, Link, find_ends, summary_of
+from skyweave.kafka.chain import Chain, Link, find_ends, summary_of, version_to_read
 from skyweave.kafka.clients import Address
 from skyweave.kafka.landmarks import Landmark, Scout
 from skyweave.kafka.settings import Consuming
@@ -139,11 +139,15 @@ class Finder:
 
     def _claim_of_store(self, chain: Chain) -> _Claim | None:
         """The last message that the chain has stored, if its rows can still be read."""
-        own = summary_of(self.sky, self.settings.catalog)
+        sky, catalog = self.sky, self.settings.catalog
+        own = summary_of(sky, catalog)
         columns = [OFFSET, (own and own.id) or OFFSET]
         for link in filter(None, (chain.last, chain.last_kept)):
             with suppress(NotFound):
-                found = self.sky.search(self.settings.catalog, batch=link.key, columns=columns)
+                if (batch := sky.receipt(catalog, link.key)) is None:
+                    continue
+                at = version_to_read(sky, catalog, batch)
+                found = sky.search(catalog, batch=link.key, at=at, columns=columns)
                 offsets, ids = found.to_arrow().select(columns).columns
                 if (last := pc.max(offsets).as_py()) is not None:
                     wanted = set(ids.filter(pc.equal(offsets, last)).to_pylist())
