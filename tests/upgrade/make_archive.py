@@ -2,8 +2,8 @@
 
     OLD/bin/python -m tests.upgrade.make_archive tests/upgrade/written-by-COMMIT.tar.xz
 
-The archive has a `store` and a `cluster`. Each has lived through `past.py`, and was then killed in
-the middle of a night, with batches in flight and log segments that were not flushed. `vault` is a
+The archive has a `store` and a `cluster`. Each has lived through `past.py` and, from release 0.6 on,
+`changes.py`. It was then killed in the middle of a night, with batches in flight and log segments that were not flushed. `vault` is a
 back-up of the store from that night. `told.json` has the answers and receipts that each had given.
 """
 
@@ -20,7 +20,7 @@ from pathlib import Path
 import skyweave
 from tests.backup.late_sender import admin_token
 from tests.local_cluster import BINARY, Cluster, eventually
-from tests.upgrade import past
+from tests.upgrade import changes, past
 from tests.web.sites import serve
 
 BATCHES_BEFORE_THE_BACKUP, BATCHES_AFTER_IT = 20, 40
@@ -45,8 +45,10 @@ def live_until_killed(url, secrets, vault, kill):
             return any(catalog["filed"]["files"] for catalog in catalogs)
 
         eventually(has_key_files, every_seconds=1)
+    changed = changes.live(operator, url, secrets, admin_token(secrets))
     version = past.live_on(operator, vera)
     told = {"version": version, "answers": past.answers(operator, vera, ben, version), "night": {}}
+    told["changed"], told["changes"] = changed, changes.answers(operator, url, secrets, changed)
 
     def observe(detector):
         try:

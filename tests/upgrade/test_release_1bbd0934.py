@@ -10,7 +10,7 @@ import shutil
 import signal
 import sqlite3
 import subprocess
-from contextlib import ExitStack, closing
+from contextlib import closing, contextmanager
 from datetime import datetime, timezone
 from itertools import count
 from pathlib import Path
@@ -28,13 +28,28 @@ from tests.web.sites import serve
 OLD_FORMAT, NEW_FORMAT = 12, 13
 
 
+def unpacked(commit, folder):
+    """Unpacks the archive of a release into `folder`, and gives what the release had said."""
+    archive = Path(__file__).with_name(f"written-by-{commit}.tar.xz")
+    subprocess.run(["tar", "-xf", archive, "-C", folder], check=True)
+    admin_token(folder / "cluster/secrets")
+    return json.loads((folder / "told.json").read_text())
+
+
 @pytest.fixture
 def told(tmp_path):
-    """Unpacks the archive into `tmp_path`, and gives what the release had said."""
-    archive = Path(__file__).with_name("written-by-1bbd0934.tar.xz")
-    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
-    admin_token(tmp_path / "cluster/secrets")
-    return json.loads((tmp_path / "told.json").read_text())
+    return unpacked("1bbd0934", tmp_path)
+
+
+@contextmanager
+def revived(folder):
+    """An archive's cluster, on ports that are free now."""
+    with claimed_ports() as ports:
+        record = folder / "cluster.json"
+        text = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda _: str(next(ports)), record.read_text())
+        record.write_text(text)
+        with started(folder) as cluster:
+            yield cluster
 
 
 def users(url, folder):
@@ -165,12 +180,8 @@ def test_its_store_is_backed_up_beside_its_old_back_up(told, tmp_path):
 
 
 def test_its_cluster_whose_three_gateways_all_upgrade_it_at_once(told, tmp_path):
-    told, folder = told["cluster"], tmp_path / "cluster"
-    with ExitStack() as stack:
-        ports, record = stack.enter_context(claimed_ports()), folder / "cluster.json"
-        text = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda _: str(next(ports)), record.read_text())
-        record.write_text(text)
-        cluster = stack.enter_context(started(folder))
+    told = told["cluster"]
+    with revived(tmp_path / "cluster") as cluster:
         gateways = cluster.processes(role="gateway")
         for gateway in gateways:
             everyone = users(f"grpc://{gateway['address']}", tmp_path)
