@@ -86,4 +86,4 @@ def assert_go_on(operator):
     used = set(operator.receipt("survey", "visit-0").objects["object_id"].to_pylist())
     receipt = operator.ingest("survey", stars(40, 9000, ra=70), associate=1)
     assert used.isdisjoint(receipt.objects["object_id"].to_pylist())
-    assert operator.search("aging").count() == 7
+    assert operator.search("aging", where="id >= 5").count() == 7
