@@ -23,6 +23,23 @@ BUGS = sorted(
     {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
 )
 HEAVY = {
+    "batches_in_a_crowd_each_scan_all_radii",
+    "correction_that_fits_the_quota_is_denied",
+    "each_corrected_galaxy_costs_a_scan_of_all_radii",
+    "every_batch_pays_for_every_table",
+    "first_visit_after_a_seed_passes_the_quota",
+    "flood_with_objects_ends_in_doubt",
+    "flush_of_wide_scattered_batches_fills_a_node",
+    "followers_of_large_upserts_fill_a_gateway",
+    "merge_of_wide_objects_fills_a_gateway",
+    "merges_turn_a_light_curve_into_a_scan",
+    "no_critical_alarm_while_a_cold_start_waits",
+    "old_gateway_calls_an_upgraded_ledger_damaged",
+    "one_foreign_disk_stops_a_local_cluster",
+    "submit_waits_for_each_table_with_a_struct",
+    "threads_that_ingest_keep_a_window_of_four",
+    "visits_to_wide_objects_fill_a_gateway",
+    "withdrawing_small_rows_escapes_the_quota",
     "queries_time_out_under_a_flood",
 }
 
