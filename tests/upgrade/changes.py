@@ -41,7 +41,8 @@ def live(operator, url, secrets, admin_token):
     operator.put_regions("watch", cones, key="a")
     operator.put_regions("watch", {"near": skyweave.Cone(10, 20, 0.01)}, key="b")
 
-    objects = [send_visit(operator, number) for number in range(2)][0].objects["object_id"]
+    objects = send_visit(operator, 0).objects["object_id"]
+    send_visit(operator, 1)
     kept, duplicate, spurious = (objects[row].as_py() for row in (0, 1, -1))
     operator.merge_objects("survey", {duplicate: kept}, key="twins")
     send_visit(operator, 2)

@@ -2,9 +2,10 @@
 
     OLD/bin/python -m tests.upgrade.make_archive tests/upgrade/written-by-COMMIT.tar.xz
 
-The archive has a `store` and a `cluster`. Each has lived through `past.py` and, from release 0.6 on,
-`changes.py`. It was then killed in the middle of a night, with batches in flight and log segments that were not flushed. `vault` is a
-back-up of the store from that night. `told.json` has the answers and receipts that each had given.
+The archive has a `store` and a `cluster`. Each has lived through `past.py` and, from release 0.6
+on, `changes.py`. It was then killed in the middle of a night, with batches in flight and log
+segments that were not flushed. `vault` is a back-up of the store from that night. `told.json` has
+the answers and receipts that each had given.
 """
 
 import json

@@ -9,6 +9,7 @@ use skyweave_protocol::{Run, Want};
 use skyweave_query::Statement;
 
 use super::Answer;
+use crate::gateways::GatewayPeer;
 use crate::{Call, Sky};
 
 /// The tables that an answer is made from.
@@ -48,8 +49,11 @@ impl Answer {
                 made_from: sources.clone(),
                 ..Run::new(Statement::new("SELECT 1"), Want::Rows)
             };
-            let prepared =
-                sky.ask(call, |gateway| gateway.far.clone().prepare(run.clone(), Vec::new()))?;
+            let prepare =
+                |gateway: GatewayPeer| gateway.far.clone().prepare(run.clone(), Vec::new());
+            // This is a step of a write, so it outlasts a fault as the write itself would.
+            let prepared = sky.0.session.insist(call.time_left(), prepare);
+            let prepared = sky.0.runtime.wait(call, prepared)?;
             check_stays_private(prepared.private_source.as_deref(), name)?;
         }
         Ok(())
