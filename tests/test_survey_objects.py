@@ -491,3 +491,17 @@ def test_a_merge_beside_a_seed_leaves_its_new_column_free_to_widen(sky, name):
                 call.result()
             seed(catalog, 4, 10, flux=[5.5])
             assert column(sky, f"{catalog}@objects", "flux") == [None, 5, 5.5]
+
+
+@pytest.mark.parametrize("new_id", [None, "id"])
+def test_wide_objects_keep_their_columns_though_their_pairs_would_not_fit(sky, name, new_id):
+    # Each row is near every object, so the pairs would have 600 MB with the objects' own columns.
+    places, objects = [10 + number * ARCSEC / 4 for number in range(200)], f"{name}@objects"
+    features = [bytes([number]) * 15_000 for number in range(200)]
+    sky.ingest(objects, stars(*places, features=features))
+    receipt = sky.ingest(
+        name, stars(*reversed(places), 50, first_id=1), associate=Associate(60.0, new_id=new_id)
+    )
+    assert receipt.objects.sort_by("id")["object_id"].to_pylist() == [*range(200, 0, -1), 201]
+    assert column(sky, objects, "features") == [*features, None]
+    assert column(sky, objects, "detections") == [1] * 201

@@ -267,6 +267,7 @@ impl Writer {
                 rules.is_some(),
             ),
         };
+        let left_out = companion.filter(|it| it.is_tallied()).zip(known.bytes_left_out);
         let (log, layout, known, spots) =
             (rows.clone(), layout.clone(), known.clone(), spots.clone());
         let if_named = companion.filter(|_| rules.as_ref().is_some_and(|it| it.new_id.is_some()));
@@ -310,7 +311,12 @@ impl Writer {
             let rows = RecordBatch::try_new(schema, columns).map_err(Error::internal)?;
             Ok(((new, [states, tombstones], rows), doubtful))
         };
-        let (settled, doubtful) = self.view.workers.lane(true).compute(settled).await?;
+        let (mut settled, doubtful) = self.view.workers.lane(true).compute(settled).await?;
+        if let Some((objects, bytes)) = left_out {
+            let (new, [states, _], _) = &mut settled;
+            let lean = (states.clone(), new.floor);
+            *states = Box::pin(self.with_own_columns(lean, (state, objects), bytes)).await?;
+        }
         // The other ids had never been used by `state`. The ledger knows of any that have been since.
         if let Some(column) = asked.rules().and_then(|rules| rules.new_id.as_ref())
             && let Some(objects) = companion.filter(|_| !doubtful.is_empty())

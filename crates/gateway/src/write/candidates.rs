@@ -11,7 +11,7 @@ use arrow::datatypes::Int64Type;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{ColumnNames, StoredObjects, check_candidates};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Catalog, Layout, Match, OwnerId, Spots, State, Version, Versions};
+use skyweave_ledger::{Catalog, Layout, Match, OwnerId, Spots, State, TALLIES, Version, Versions};
 use skyweave_protocol::{Heading, Rows, Stopwatch, Want};
 use skyweave_query::{Query, Source, Task};
 use skyweave_sky::Radius;
@@ -25,8 +25,11 @@ use crate::receipt::search::{Found, Search};
 /// More rows are better shared among many cores than sent in few requests.
 const MOST_ROWS_AT_ONCE: usize = 50_000;
 
-/// A pair with an object that has many columns counts as one for each so many bytes.
-const BYTES_PER_PAIR: usize = 128;
+/// The most that the pairs may take with all their objects' columns.
+pub(super) const MOST_BYTES: usize = 512 << 20;
+
+/// An object is settled by its id, its position and its tallies, which are its first columns.
+pub(super) const LEAN_COLUMNS: usize = 3 + TALLIES.len();
 
 /// The columns that rows are searched with. Tasks are kept by the address of this.
 static LEFT: Lazy<Arc<Layout>> = Lazy::new(|| Layout::of_objects(Radius::ZERO, false).into());
@@ -41,6 +44,8 @@ pub(super) struct Candidates {
     /// The companion that has been searched, and up to which version.
     searched: Option<(OwnerId, Version)>,
     pairs: Vec<RecordBatch>,
+    /// About how many bytes an object has, if the pairs leave out [its own columns](super::own_columns).
+    pub(super) bytes_left_out: Option<usize>,
 }
 
 impl Candidates {
@@ -55,7 +60,14 @@ impl Candidates {
         let others = [layout.ra, layout.dec, layout.key(), layout.place()];
         left.extend(others.map(|column| log.column(column).clone()));
         left.push(Arc::new(UInt64Array::from_value(0, log.num_rows())));
-        Self { catalog: catalog.to_owned(), radius, left, searched: None, pairs: Vec::new() }
+        Self {
+            catalog: catalog.to_owned(),
+            radius,
+            left,
+            searched: None,
+            pairs: Vec::new(),
+            bytes_left_out: None,
+        }
     }
 
     /// The row and the object of every pair that has been found. The objects have the columns of `none`.
@@ -63,8 +75,15 @@ impl Candidates {
         let rows =
             self.pairs.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>().values());
         // A pair has the two ids and the separation first. Only tallied objects are ever written again.
-        let places =
-            if none.is_tallied { Vec::from_iter(3..3 + none.columns.len()) } else { vec![1, 3, 4] };
+        if none.is_tallied && self.bytes_left_out.is_some() {
+            none.columns.truncate(LEAN_COLUMNS);
+        }
+        let places = match none.is_tallied && self.bytes_left_out.is_none() {
+            true => Vec::from_iter(3..3 + none.columns.len()),
+            false => Vec::from_iter(
+                [1].into_iter().chain(3..2 + if none.is_tallied { LEAN_COLUMNS } else { 3 }),
+            ),
+        };
         for (column, place) in
             none.columns.iter_mut().zip(places).filter(|_| !self.pairs.is_empty())
         {
@@ -75,16 +94,24 @@ impl Candidates {
         Ok((rows.copied().collect(), none))
     }
 
-    fn add(&mut self, pairs: Vec<RecordBatch>) -> Result<()> {
+    /// Gives false if the objects turn out to be too wide. The search must then begin again.
+    fn add(&mut self, pairs: Vec<RecordBatch>) -> Result<bool> {
         self.pairs.extend(pairs);
-        let count = |pairs: &RecordBatch| pairs.num_rows().max(batch_bytes(pairs) / BYTES_PER_PAIR);
-        check_candidates(self.pairs.iter().map(count).sum())
+        let count = self.pairs.iter().map(RecordBatch::num_rows).sum();
+        check_candidates(count)?;
+        let bytes: usize = self.pairs.iter().map(batch_bytes).sum();
+        let is_too_wide = bytes > MOST_BYTES && self.bytes_left_out.is_none();
+        if is_too_wide {
+            (self.searched, self.pairs) = (None, Vec::new());
+            self.bytes_left_out = Some(bytes / count.max(1));
+        }
+        Ok(!is_too_wide)
     }
 }
 
 impl Writer {
     /// Makes `known` all the candidates that `state` has for rows at these `spots`, if the short cut can.
-    /// If not, it leaves them as they were.
+    /// If not, it leaves them as they were, or with none.
     pub(super) async fn try_finding(
         &self,
         known: &mut Candidates,
@@ -118,7 +145,7 @@ impl Writer {
             known.pairs.clear();
         }
         known.searched = objects.map(|of| (of.id(), version));
-        known.add(pairs).map(|()| true)
+        known.add(pairs)
     }
 
     /// The same, however many they are.
@@ -131,11 +158,16 @@ impl Writer {
         if !self.try_finding(known, spots, state).await?
             && let Some(objects) = state.catalogs.companion(&known.catalog, state.version())
         {
-            let task = self.task_for(known, objects).await?;
-            let mut batches = self.pairs_by_query(&task, &known.left, state).await?;
-            (known.searched, known.pairs) = (None, Vec::new());
-            while let Some(pairs) = batches.try_next().await? {
-                known.add(pairs)?;
+            'search: loop {
+                let task = self.task_for(known, objects).await?;
+                let mut batches = self.pairs_by_query(&task, &known.left, state).await?;
+                (known.searched, known.pairs) = (None, Vec::new());
+                while let Some(pairs) = batches.try_next().await? {
+                    if !known.add(pairs)? {
+                        continue 'search;
+                    }
+                }
+                break;
             }
             known.searched = Some((objects.id(), state.version()));
         }
@@ -143,9 +175,12 @@ impl Writer {
     }
 
     async fn task_for(&self, known: &Candidates, objects: &Catalog) -> Result<Arc<Task>> {
-        let columns =
-            if objects.is_tallied() { &["right.*"][..] } else { &["right.ra", "right.dec"] };
-        let columns = columns.iter().map(|&name| name.to_owned()).collect();
+        let names = match (objects.is_tallied(), known.bytes_left_out) {
+            (true, None) => vec!["*"],
+            (true, Some(_)) => [&["ra", "dec"][..], &TALLIES].concat(),
+            (false, _) => vec!["ra", "dec"],
+        };
+        let columns = names.iter().map(|name| format!("right.{name}")).collect();
         let wanted = Match { columns, ..Match::all_pairs(&objects.name, known.radius) };
         self.receipts.task_of(&known.catalog, &wanted, [&LEFT, &objects.layout]).await
     }

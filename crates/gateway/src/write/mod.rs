@@ -33,6 +33,7 @@ mod merging;
 mod object_edits;
 mod objects;
 mod orders;
+mod own_columns;
 mod pacing;
 mod relief;
 mod repeats;
