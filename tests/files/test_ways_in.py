@@ -509,3 +509,8 @@ def test_a_series_of_polars_keeps_its_32_bit_floats(select):
     found = select({"mag": mag, "mags": mag.implode()}, "mag >= 17.3 AS kept, mags").to_arrow()
     assert found["kept"].to_pylist() == [True]
     assert found["mags"].type.value_type == pa.float32()
+
+
+def test_a_tab_in_a_value_of_ecsv_does_not_divide_it(select, tmp_path):
+    Table({"x": ["a\tb", "c"], "y": [1, 2]}).write(path := tmp_path / "a.ecsv")
+    assert select(path).to_arrow()["x"].to_pylist() == ["a\tb", "c"]

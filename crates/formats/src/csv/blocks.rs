@@ -50,7 +50,8 @@ pub(crate) struct Sheet {
     /// What the comments among the rows speak of, as far as those have been parsed.
     pub(super) remarks: Mutex<Remarks>,
     reads_null_words: bool,
-    may_have_escapes: bool,
+    /// The layout cannot tell, for the reader of ECSV takes its header away.
+    is_ecsv: bool,
     limits: Limits,
 }
 
@@ -71,22 +72,13 @@ impl Sheet {
         let layout = Layout::of((&head, is_all), &file, expected, limits.columns)?;
         // astropy leaves a missing value empty, and does not quote a text that happens to be `null`.
         let reads_null_words = layout.declared.as_ref().is_none_or(|ecsv| !ecsv.is_from_astropy);
-        let may_have_escapes = layout.delimiter == b' ' && layout.declared.is_none();
+        let is_ecsv = layout.declared.is_some();
         let is_empty = is_all && layout.header_bytes == head.len();
         let mut remarks = Remarks::default();
         let under_names = head.get(layout.comments.len()..layout.header_bytes).unwrap_or_default();
         comments_in(under_names).for_each(|it| layout.hear(&as_text(it), &mut remarks));
         let (is_vizier, remarks) = (layout.is_vizier(), Mutex::new(remarks));
-        Ok(Self {
-            file,
-            is_vizier,
-            is_empty,
-            layout,
-            remarks,
-            reads_null_words,
-            may_have_escapes,
-            limits,
-        })
+        Ok(Self { file, is_vizier, is_empty, layout, remarks, reads_null_words, is_ecsv, limits })
     }
 
     /// What the comments in an ECSV file's first blocks speak of, apart from its YAML.
@@ -116,8 +108,8 @@ impl Sheet {
         let mut records = Records::new(text, self.layout.delimiter);
         records.reads_null_words = self.reads_null_words;
         // ECSV does not quote a value for having a tab.
-        records.divides_at_tabs &= self.layout.declared.is_none();
-        records.may_have_escapes = self.may_have_escapes;
+        records.divides_at_tabs &= !self.is_ecsv;
+        records.may_have_escapes = self.layout.delimiter == b' ' && !self.is_ecsv;
         records
     }
 
