@@ -199,6 +199,25 @@ impl SegmentIndex {
         ))
     }
 
+    /// The segments that may have rows at home within `distance` of `cell`, however far that is, each
+    /// once. This visits only the cells that have segments, and not all those that a segment serves.
+    pub fn homes_near(&self, cell: Cell, distance: Angle) -> Vec<&Segment> {
+        let is_near = |other: &Cell| other.may_be_within(distance, cell);
+        let (mut near, mut pending) = (Vec::new(), Vec::from_iter(Cell::faces()));
+        while let Some(other) = pending.pop() {
+            let mut within = self.cut_within(other).peekable();
+            if within.peek().is_some() && is_near(&other) {
+                near.extend(self.cut_for(other));
+                if within.any(|segment| segment.cell != other) {
+                    pending.extend(other.children());
+                }
+            }
+        }
+        near.extend(self.tail().filter(|log| log.homes().iter().any(is_near)));
+        near.retain(|segment| segment.home_rows > 0);
+        near
+    }
+
     /// How many segments there are. This takes no time.
     pub fn count(&self) -> usize {
         self.cut.len() + self.tail.len()

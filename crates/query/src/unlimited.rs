@@ -36,15 +36,27 @@ impl Binding {
 }
 
 impl Plan {
-    /// Refuses a match with no radius if its right side is too large.
-    pub fn check_size(&self) -> Result<()> {
+    /// Readies a match with no radius, or refuses it if its right side is too large. Each cell may go
+    /// through all the right segments, so those that can give no partner are left out here, once.
+    pub fn prepare_unlimited(&mut self) -> Result<()> {
+        if !self.task.binding().has_no_radius() {
+            return Ok(());
+        }
+        let is_idle = |segment: &&Segment| {
+            segment.home_rows == 0
+                || self.slices(Side::Right, [*segment].into_iter(), home_keys).is_empty()
+        };
+        let all = self.sources[Side::Right as usize].segments.iter();
+        for key in Vec::from_iter(all.filter(is_idle).map(Segment::key)) {
+            self.sources[Side::Right as usize].segments.remove(key);
+        }
         let rows = || {
             // A condition on the ids may have left out most of the table's batches.
             let right = &self.sources[Side::Right as usize];
             let segments = right.segments.iter().filter(|segment| right.may_show(segment));
             segments.map(|of| u64::from(of.home_rows)).sum::<u64>().min(self.count_right_rows())
         };
-        if self.task.binding().has_no_radius() && rows() > MOST_RIGHT_ROWS {
+        if rows() > MOST_RIGHT_ROWS {
             return Err(invalid!(
                 "with no radius, the right side may have {MOST_RIGHT_ROWS} rows at most; give a radius"
             ));
@@ -61,12 +73,7 @@ impl Plan {
         let everywhere = Radius::UNLIMITED.angle();
         let mut distance = if is_unfiltered { cell.radius() + cell.radius() } else { everywhere };
         loop {
-            let is_near =
-                |other: Cell| other.may_be_within(distance, cell) && index.overlaps(other);
-            let near = self.tiling.cells(is_near).flat_map(|other| index.overlapping(other));
-            let mut near = Vec::from_iter(near.filter(|segment| segment.home_rows > 0));
-            near.sort_unstable_by_key(|segment| segment.id);
-            near.dedup_by_key(|segment| segment.id);
+            let mut near = index.homes_near(cell, distance);
             let inside = near.iter().copied().filter(|segment| {
                 apart(segment) + segment.cell.radius() + cell.radius() <= distance
             });

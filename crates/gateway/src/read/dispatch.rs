@@ -18,6 +18,7 @@ use skyweave_runtime::turns::Asker;
 use skyweave_runtime::workers::start;
 use skyweave_sky::{Cell, EVERY_KEY};
 use skyweave_store::{SegmentId, batch_bytes};
+use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::Reader;
@@ -204,6 +205,10 @@ impl Reader {
         bundle: Bundle,
     ) -> impl Future<Output = Result<(Piece, Room)>> {
         let (task, units) = (&job.plan.task, &bundle.units);
+        if task.binding().has_no_radius() {
+            // Naming so many segments takes time. Others get their turn, and the call may end here.
+            yield_now().await;
+        }
         let uploads = Uploaded::named_by(units, &job);
         let piece_bytes = if task.is_receipt() { task.piece_bytes(units) } else { 0 };
         let room = window

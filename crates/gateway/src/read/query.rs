@@ -192,7 +192,7 @@ impl Reader {
         }
         Box::pin(self.scout(&mut job, want, missing)).await?;
         cut_around(missing, &mut job.plan.tiling)?;
-        job.plan.check_size()?;
+        job.plan.prepare_unlimited()?;
         let mut parts = Vec::new();
         for job in self.in_parts(job, want).await? {
             parts.push(self.with_cells(job).await?);
