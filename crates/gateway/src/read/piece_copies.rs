@@ -96,6 +96,7 @@ impl Copying {
                 packings,
                 relay: None,
                 packed_rows: None,
+                are_tombstones: false,
             })
             .await
             .map(drop)

@@ -133,7 +133,7 @@ impl Reader {
         ticket: Arc<Ticket>,
         stopwatch: Stopwatch,
     ) -> Result<Answer> {
-        let set = self.regions_for(&task, (reading.state, reading.version))?.await?;
+        let set = self.regions_for(&task, (reading.state, reading.version), &ticket)?.await?;
         let held = ticket.hold_rows(set.bytes()).ok_or_else(|| {
             Error::overloaded("the regions do not fit in your share of the gateway; try again")
         })?;

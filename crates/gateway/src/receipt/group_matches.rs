@@ -12,7 +12,6 @@ use std::time::Duration;
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
 use arrow::datatypes::UInt64Type;
-use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Commit, Match, Numbering, State, Version, companion_name};
@@ -323,7 +322,7 @@ impl Receipts {
         (state, at): (&State, Version),
     ) -> Result<Found> {
         let query = &task.binding().query;
-        let set = self.reader.regions_for(&task, (state, at))?.now_or_never();
+        let set = self.reader.regions_in_hand(&task, (state, at))?;
         let Some(set) = set.filter(|_| query.conditions.is_empty()) else { return Ok(None) };
         let rows = left.choose(&task, versions, &state.tiling)?.rows.clone();
         let mut lookup = Lookup::new(task, set?, rows);

@@ -107,7 +107,8 @@ impl Finding {
         if task.left_search().is_none() {
             return Ok(reader.carry_out(job, cells));
         }
-        let set = reader.regions_for(&task, (&self.state, self.tables.batch.version))?;
+        let set =
+            reader.regions_for(&task, (&self.state, self.tables.batch.version), &self.ticket)?;
         let replies = set.map_ok(move |set| {
             let lane = reader.lane_of(&job);
             look_up(task, set, reader.dispatch(job, cells), lane)

@@ -152,7 +152,7 @@ impl Desk {
         let user = sender.map(|sender| User::from(&*sender.user)).unwrap_or_default();
         let (accounts, debtor, limits) = self.for_batches_of(&user);
         let mut ticket = Ticket::blank(accounts, debtor, limits);
-        ticket.id = Ticket::listed_id(fresh_id().as_u64_pair().1);
+        (ticket.id, ticket.payer) = (Ticket::listed_id(fresh_id().as_u64_pair().1), user);
         Arc::new(ticket)
     }
 

@@ -23,6 +23,8 @@ use super::{Accounts, Limits, Window};
 /// A run's claim on the gateway. Whatever works for the run holds it.
 pub(crate) struct Ticket {
     pub(crate) user: User,
+    /// Whose share it uses. A receipt has its sender here, though it takes its turns as nobody.
+    pub(crate) payer: User,
     pub(crate) principal: Option<Arc<skyweave_ledger::Principal>>,
     pub(super) id: String,
     pub(super) limits: Limits,
@@ -65,6 +67,7 @@ impl Ticket {
     ) -> Arc<Self> {
         Arc::new(Self {
             user: run.user.clone(),
+            payer: run.user.clone(),
             principal: run.principal.clone(),
             id: Self::listed_id(run.id.unwrap_or(fresh_id().as_u64_pair().1)),
             rota,
@@ -86,6 +89,7 @@ impl Ticket {
         let streams = Streams::new(accounts.answer_memory.clone(), debtor);
         Self {
             user,
+            payer: User::default(),
             principal: None,
             id,
             limits,
