@@ -7,6 +7,8 @@ import requests
 
 from tests.local_cluster import Cluster, eventually
 from tests.skies import all_sky
+from tests.web.clients import pyvo_tap
+from tests.web.sites import Site
 
 # One statement may have a third of this, which is 40 MiB.
 OPTIONS = "--gateways=1", "--nodes=1", "--accept-weaker-promise", "--working-memory=120"
@@ -75,3 +77,13 @@ def test_a_large_upload_leaves_memory_for_the_statement_that_reads_it(cluster):
     with cluster.connect() as sky:
         result = sky.sql("SELECT count(DISTINCT x) n FROM t", tables={"t": UPLOAD})
         assert result.to_arrow(timeout=300)["n"].to_pylist() == [140_000]
+
+
+def test_a_job_that_others_have_left_no_memory_is_queued_until_they_end(cluster):
+    holders = [hold_memory(cluster, f"user{number}") for number in range(8)]
+    site = Site(cluster.description["http"], cluster.token("vera"), None)
+    job = pyvo_tap(site).submit_job(STATEMENTS["groups"]).run()
+    eventually(lambda: job.phase in ("QUEUED", "ERROR"), every_seconds=0.05)
+    holders.clear()
+    job.wait().raise_if_error()
+    assert list(job.fetch_result().to_table()[0]) == [ROWS, ROWS]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Sources;
-use skyweave_protocol::User;
+use skyweave_protocol::{Backoff, User};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -22,8 +22,8 @@ pub(super) const LONGEST_RUN: Duration = Duration::from_hours(1);
 pub(super) const USUAL_LIFE: Duration = Duration::from_hours(4);
 pub(super) const LONGEST_LIFE: Duration = Duration::from_hours(24);
 
-/// A job that finds its user's share of the gateway full asks again after this long.
-const QUEUE_PAUSE: Duration = Duration::from_secs(3);
+/// A job that finds no place or no memory on the gateway asks again after these.
+const QUEUE_PAUSES: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(10));
 
 pub(super) struct Job {
     pub(super) id: String,
@@ -199,13 +199,19 @@ impl Job {
 
     async fn answer(&self, parameters: &Parameters, caller: &Caller) -> Result<Document> {
         let query = Query::new(parameters, caller)?;
-        let (answer, sources) = loop {
-            match query.ask(caller).await {
+        let mut pauses = QUEUE_PAUSES;
+        loop {
+            // Nothing has been sent to anyone, so it can begin again however far it has come.
+            match self.attempt(&query, caller).await {
                 Err(error) if error.is_overload() => self.go_on(Phase::Queued),
-                answer => break answer?,
+                document => return document,
             }
-            sleep(QUEUE_PAUSE).await;
-        };
+            sleep(pauses.fail()).await;
+        }
+    }
+
+    async fn attempt(&self, query: &Query, caller: &Caller) -> Result<Document> {
+        let (answer, sources) = query.ask(caller).await?;
         self.go_on(Phase::Executing);
         // A failure is the job's, and not a note at the end of its result.
         let encoder = BreakingOff(query.format.encoder(&answer.schema, caller)?);
