@@ -75,3 +75,17 @@ def around_a_point(rows=60):
     distance_deg, bearing = random.uniform(0.5, 0.57, rows), random.uniform(0, 2 * np.pi, rows)
     ra, dec = 10 + distance_deg * np.sin(bearing), distance_deg * np.cos(bearing)
     return pa.table({"id": np.arange(rows), "ra": ra, "dec": dec})
+
+
+def heavy_visit(number, fields, rows):
+    """A visit to one of so many `fields` in turn. Each row has 500 bytes of noise."""
+    random = np.random.default_rng(number)
+    noise = pa.py_buffer(random.bytes(500 * rows))
+    return pa.table(
+        {
+            "id": number * rows + np.arange(rows),
+            "ra": 20 * (number % fields) + random.random(rows),
+            "dec": random.random(rows),
+            "stamp": pa.FixedSizeBinaryArray.from_buffers(pa.binary(500), rows, [None, noise]),
+        }
+    )

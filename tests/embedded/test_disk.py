@@ -1,9 +1,11 @@
 """A disk that fills up or loses data gives an error or an exact account, never a wrong answer."""
 
 import mmap
+import shutil
 import signal
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from datetime import datetime, timedelta, timezone
 
 import astropy.units as u
 import mocpy
@@ -16,7 +18,7 @@ import skyweave
 from tests import brute_force
 from tests.embedded import child
 from tests.local_cluster import BINARY, eventually
-from tests.skies import all_sky, crowds, rows_of
+from tests.skies import all_sky, crowds, heavy_visit, rows_of
 from tests.web.sites import serve
 
 FULL_DISK = """
@@ -286,3 +288,31 @@ def test_a_folder_that_cannot_be_looked_at_is_not_called_something_else(tmp_path
     (tmp_path / "sky").symlink_to("sky")
     with pytest.raises(skyweave.Unavailable, match="levels of symbolic links"):
         skyweave.open(tmp_path / "sky")
+
+
+def test_an_open_store_that_is_full_takes_batches_again_once_old_ones_have_expired(tmp_path):
+    stored = []
+
+    def is_taken():
+        with suppress(skyweave.Unavailable):
+            stored.append(sky.ingest("visits", heavy_visit(len(stored), 16, 100), timeout=2))
+            return True
+
+    with mounted(tmp_path, "-t", "tmpfs", "-o", "size=200m", "disk"):
+        with skyweave.open(tmp_path) as sky:
+            while len(stored) < 320:
+                assert is_taken()
+        # This opening merges each field's visits, so no segment has only old rows.
+        with skyweave.open(tmp_path) as sky:
+            size = f"remount,size={shutil.disk_usage(tmp_path).used * 8 // 7}"
+            subprocess.run(["mount", "-o", size, tmp_path], check=True)
+            assert not is_taken()
+
+            age = datetime.now(timezone.utc) - sky.batches("visits")[250].time
+            sky.retain("visits", days=age / timedelta(days=1))
+            eventually(lambda: sky.search("visits").count() < 100 * 100)
+            version = sky.retain("visits", days=None)
+            left = sky.search("visits").count()
+            sky.expire(version)
+            eventually(is_taken, within_seconds=90)
+            assert sky.search("visits").count() == left + 100

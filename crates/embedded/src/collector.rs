@@ -55,8 +55,8 @@ impl Collector {
         self.store.is_short_of_room()
     }
 
-    /// Deletes old garbage, if that is due.
-    pub(crate) async fn collect(&self, keeper: &Keeper) -> Result<()> {
+    /// Deletes old garbage, if that is due. A store that is full first makes garbage of its expired rows.
+    pub(crate) async fn collect(&self, keeper: &Arc<Keeper>) -> Result<()> {
         // Another process may have ended a later epoch only just now.
         let (due, epoch_then) = *self.next.lock();
         let state = keeper.known_state();
@@ -67,6 +67,9 @@ impl Collector {
         let Some(turn) = lock.try_collecting() else { return Ok(()) };
         // The fence may move even if this call is given up.
         self.put_off(&lock, state.calendar.now);
+        if self.is_short_of_room() {
+            keeper.make_room().await;
+        }
         let state = keeper.move_fence_towards(lock.oldest_other_lease(epoch_then)?).await?;
         let now = state.calendar.now;
         let (store, log, abandoned) =

@@ -10,7 +10,7 @@ use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Segment;
 use skyweave_protocol::{Errand, Made, Priority, Sweep, WRITES_AT_ONCE};
-use skyweave_store::{Epoch, NewSegment, SegmentId, nameless};
+use skyweave_store::{Epoch, Need, NewSegment, SegmentId, nameless};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -52,7 +52,7 @@ impl StorageNode {
                 let bytes = segments.iter().map(|(_, rows)| rows.bytes()).sum();
                 self.saving.turn(&self.visits, bytes).await;
             }
-            self.write("copy", errand.epoch, segments).await.map(|()| outcomes)
+            self.write(("copy", Need::Adding), errand.epoch, segments).await.map(|()| outcomes)
         };
         self.in_turn(&self.copies[Priority::current() as usize], REST_PER_COPY, copy).await
     }
@@ -83,7 +83,8 @@ impl StorageNode {
                 self.sit_out_a_peak().await;
                 self.recutting.turn(&self.visits, bytes).await;
             }
-            self.write(if is_pressing { "pressing merge" } else { "merge" }, epoch, portion).await
+            let work = if is_pressing { "pressing merge" } else { "merge" };
+            self.write((work, Need::Rewriting), epoch, portion).await
         };
         let portions = in_portions(segments, |(_, rows)| rows.bytes());
         let writes = stream::iter(portions).map(Ok);
@@ -153,7 +154,7 @@ impl StorageNode {
     /// Each staging takes a file and a sync of its own. Syncs that overlap share the disk's work.
     async fn write(
         &self,
-        work: &'static str,
+        work: (&'static str, Need),
         epoch: Epoch,
         segments: Vec<(SegmentId, NewSegment)>,
     ) -> Result<()> {

@@ -79,6 +79,7 @@ impl StorageNode {
                 packings: vec![Packing::Trimmed; rows.len()],
                 relay: None,
                 packed_rows: None,
+                are_tombstones: false,
             })
         };
         if !delivery.is_first {

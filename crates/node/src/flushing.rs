@@ -11,7 +11,7 @@ use skyweave_batch::{Digest, Flushed, Recipe};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{NodeId, Segment};
 use skyweave_protocol::{Flush, Images, Node, Patience, Priority, Transfer};
-use skyweave_store::{Image, NewSegment, SegmentId, StagingId};
+use skyweave_store::{Image, Need, NewSegment, SegmentId, StagingId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
@@ -143,7 +143,7 @@ impl StorageNode {
         let Some(segments) = self.workers.blocking(open).await? else { return Ok(false) };
         // A visit's sync then waits behind one portion at most.
         for (_, portion) in in_portions(segments, |(_, rows)| rows.bytes()) {
-            self.write_segments("flush", epoch, portion).await?;
+            self.write_segments(("flush", Need::Preparing), epoch, portion).await?;
         }
         Ok(true)
     }

@@ -50,8 +50,8 @@ use skyweave_runtime::workers::take_turn;
 use skyweave_runtime::{Workers, telemetry};
 use skyweave_sky::Cell;
 use skyweave_store::{
-    DiskCondition, DiskId, Epoch, Image, NewSegment, Packing, Scratch, SegmentId, StagingId, Store,
-    batch_bytes,
+    DiskCondition, DiskId, Epoch, Image, Need, NewSegment, Packing, Scratch, SegmentId, StagingId,
+    Store, batch_bytes,
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
@@ -212,13 +212,14 @@ impl StorageNode {
     /// Writes segments durably. Every copy that this node makes is written here, and counted by its kind of `work`.
     async fn write_segments(
         &self,
-        work: &'static str,
+        (work, need): (&'static str, Need),
         epoch: Epoch,
         segments: Vec<(SegmentId, NewSegment)>,
     ) -> Result<()> {
         let bytes = segments.iter().map(|(_, rows)| rows.bytes()).sum();
         let names: Vec<_> = segments.iter().map(|(id, _)| *id).collect();
-        let written = self.on_disk(bytes, move |store| store.stage_each(epoch, &segments)).await;
+        let written =
+            self.on_disk(bytes, move |store| store.stage_each(need, epoch, &segments)).await;
         if written.as_ref().is_err_and(Error::is_full) {
             self.greetings.forget_usage();
         }
@@ -230,7 +231,7 @@ impl StorageNode {
 
     async fn stage_rows(
         &self,
-        Stage { disk, epoch, staging, segments, packings, .. }: Stage,
+        Stage { disk, epoch, staging, segments, packings, are_tombstones, .. }: Stage,
     ) -> Result<()> {
         self.check_disk(disk)?;
         self.visits.note();
@@ -240,7 +241,8 @@ impl StorageNode {
         let named = segments.into_iter().map(|(number, rows)| {
             (staging.segment(number), NewSegment::Rows(rows, packings.next().unwrap_or_default()))
         });
-        self.write_segments("ingest", epoch, named.collect()).await?;
+        let need = if are_tombstones { Need::Preparing } else { Need::Adding };
+        self.write_segments(("ingest", need), epoch, named.collect()).await?;
         metrics::counter!("skyweave_rows_staged_total").increment(rows as u64);
         Ok(())
     }
@@ -315,7 +317,7 @@ impl StorageNode {
         piece.stored = Some(Segment::saved(to.segment, Cell::point(unit.left.keys.start), &rows));
         self.saving.turn(&self.visits, bytes).await;
         let rows = NewSegment::Rows(rows, Packing::Compressed(None));
-        self.write_segments("save", to.epoch, vec![(to.segment, rows)]).await?;
+        self.write_segments(("save", Need::Adding), to.epoch, vec![(to.segment, rows)]).await?;
         Ok(piece)
     }
 }

@@ -183,7 +183,7 @@ mod tests {
     async fn young_packs_wait_to_be_rewritten_only_while_visits_come_and_there_is_room() {
         let visits = Visits::default();
         let young = |free_bytes| {
-            let usage = Usage { stored_bytes: 100, free_bytes, unchecked_bytes: 0 };
+            let usage = Usage { stored_bytes: 100, free_bytes, ..Usage::default() };
             too_young_to_rewrite(&visits, usage, Epoch(100)).0
         };
         assert_eq!(young(200), 100);
@@ -214,7 +214,7 @@ mod tests {
     async fn much_garbage_waits_for_a_lull_but_not_for_ever_nor_on_a_disk_that_is_half_full() {
         let (mut sweeping, visits) = (Sweeping::default(), Visits::default());
         let mut goes_on = |free_bytes| {
-            let usage = Usage { stored_bytes: 100, free_bytes, unchecked_bytes: 0 };
+            let usage = Usage { stored_bytes: 100, free_bytes, ..Usage::default() };
             sweeping.begin(&visits, usage)(Progress { packs: 9, freed_bytes: 1 << 30 }).is_some()
         };
         assert!(goes_on(200));

@@ -276,6 +276,8 @@ pub struct Stage {
     pub relay: Option<Relayed>,
     /// The rows as they came over a link, so that passing them on need not pack them again.
     pub packed_rows: Option<Bytes>,
+    /// Whether they are a withdrawal's tombstones, which a node takes even when it is too full for a batch.
+    pub are_tombstones: bool,
 }
 
 /// Units to answer.

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
@@ -15,14 +15,10 @@ use skyweave_error::{Error, Result};
 use crate::folder::Folder;
 use crate::label::{Label, forget_unclaimed_id, is_sign_of_use, owner_of};
 use crate::packs::Packs;
+use crate::reserve::{Fill, Need, Reserve};
 use crate::scrub::Scrub;
 use crate::watchdog::unwritable;
-use crate::{
-    Access, ClusterId, Disk, DiskId, Epoch, NewSegment, Packing, SegmentId, Space, StagingId,
-};
-
-/// Freeing part of a pack takes room for the rest, so staging leaves a 32nd of a disk, up to this.
-const MOST_RESERVE_BYTES: u64 = 256 << 20;
+use crate::{Access, ClusterId, Disk, DiskId, Epoch, NewSegment, Packing, SegmentId, StagingId};
 
 const POSITION_FILE: &str = "highest-position";
 
@@ -32,8 +28,7 @@ pub struct Store {
     pub(crate) scrub: Mutex<Scrub>,
     pub(crate) sweeping: Mutex<()>,
     noting_position: Mutex<()>,
-    /// The size of the last write that found no room, or 0 if there has been room for it since.
-    refused_bytes: AtomicU64,
+    reserve: Reserve,
 }
 
 /// How much a store holds.
@@ -45,6 +40,9 @@ pub struct Usage {
     pub free_bytes: u64,
     /// The size of the packs that no scrub has reached since opening, or since their files changed.
     pub unchecked_bytes: u64,
+    /// How much more a rewrite can take. That includes most of the reserve.
+    #[serde(default)]
+    pub spare_bytes: u64,
 }
 
 /// What the name of a pack says of it.
@@ -118,7 +116,7 @@ impl Store {
             scrub: Mutex::default(),
             sweeping: Mutex::default(),
             noting_position: Mutex::default(),
-            refused_bytes: AtomicU64::default(),
+            reserve: Reserve::default(),
         })
     }
 
@@ -162,11 +160,16 @@ impl Store {
         segments: &[(SegmentId, RecordBatch)],
     ) -> Result<()> {
         let new = segments.iter().map(|(id, rows)| (*id, NewSegment::Rows(rows.clone(), packing)));
-        self.stage_each(epoch, &Vec::from_iter(new)).map(drop)
+        self.stage_each(Need::Adding, epoch, &Vec::from_iter(new)).map(drop)
     }
 
     /// The same for segments that each say how they are to be stored. Gives the size of their files.
-    pub fn stage_each(&self, epoch: Epoch, segments: &[(SegmentId, NewSegment)]) -> Result<u64> {
+    pub fn stage_each(
+        &self,
+        need: Need,
+        epoch: Epoch,
+        segments: &[(SegmentId, NewSegment)],
+    ) -> Result<u64> {
         let disk = &*self.packs.disk;
         let failed = |path: &Path, cause| match unwritable(path, &cause) {
             // The path is not the caller's to mend.
@@ -175,7 +178,8 @@ impl Store {
         };
         self.confirm_label()?;
         let bytes: usize = segments.iter().map(|(_, rows)| rows.bytes()).sum();
-        self.expect_room(bytes as u64).map_err(|cause| failed(disk.path(), cause))?;
+        let room = self.reserve.promise(need, bytes as u64, || self.fill());
+        let _room = room.map_err(|cause| failed(disk.path(), cause))?;
 
         let unique: BTreeMap<_, _> = segments.iter().map(|(id, rows)| (*id, rows)).collect();
         let mut drafts = self.packs.drafts();
@@ -192,24 +196,13 @@ impl Store {
         drafts.publish().map_err(|cause| failed(disk.path(), cause))
     }
 
-    fn expect_room(&self, bytes: u64) -> io::Result<()> {
-        let space = self.packs.disk.space()?;
-        let reserve_bytes = reserve_bytes(space);
-        if space.total_bytes == 0 || bytes + reserve_bytes <= space.free_bytes {
-            return Ok(());
-        }
-        self.refused_bytes.store(bytes.max(1), Relaxed);
-        let problem = format!(
-            "{bytes} bytes are needed, {} are left, and {reserve_bytes} must stay free",
-            space.free_bytes
-        );
-        Err(io::Error::new(ErrorKind::StorageFull, problem))
+    fn fill(&self) -> io::Result<Fill> {
+        Ok(Fill::new(self.packs.disk.space()?, || self.packs.bytes(|_| true)))
     }
 
     /// Whether a write has found no room, and still would.
     pub fn is_short_of_room(&self) -> bool {
-        let bytes = self.refused_bytes.swap(0, Relaxed);
-        bytes > 0 && self.expect_room(bytes).is_err()
+        self.reserve.is_short(|| self.fill())
     }
 
     /// Deletes the segments of a staging whose commit has become impossible.
@@ -234,11 +227,13 @@ impl Store {
 
     /// How much is here, and how much room is left.
     pub fn usage(&self) -> Usage {
-        let space = self.packs.disk.space().unwrap_or_default();
+        let stored_bytes = self.packs.bytes(|_| true);
+        let fill = Fill::new(self.packs.disk.space().unwrap_or_default(), || stored_bytes);
         Usage {
-            stored_bytes: self.packs.bytes(|_| true),
-            free_bytes: space.free_bytes.saturating_sub(reserve_bytes(space)),
+            stored_bytes,
+            free_bytes: fill.room_bytes(Need::Adding),
             unchecked_bytes: self.packs.bytes(|notes| notes.is_unchecked),
+            spare_bytes: fill.room_bytes(Need::Rewriting),
         }
     }
 
@@ -300,10 +295,6 @@ impl Store {
     pub(crate) fn list(&self) -> Result<()> {
         self.packs.list().map_err(|cause| unlisted(&*self.packs.disk, &cause))
     }
-}
-
-fn reserve_bytes(space: Space) -> u64 {
-    (space.total_bytes / 32).min(MOST_RESERVE_BYTES)
 }
 
 /// A position and its checksum, in eight bytes each.

@@ -134,6 +134,7 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
             packings: Vec::new(),
             relay: None,
             packed_rows: None,
+            are_tombstones: false,
         };
         as_gateway.stage(stage.clone()).await.unwrap();
         as_gateway.answer(work.clone()).await.unwrap();

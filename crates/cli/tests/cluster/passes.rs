@@ -159,6 +159,7 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
                 packings: Vec::new(),
                 relay: None,
                 packed_rows: None,
+                are_tombstones: false,
             })
             .await
             .err(),

@@ -113,6 +113,7 @@ impl Stager {
                 packings: Vec::new(),
                 relay: Some(Relayed { relay: relay.clone(), is_first: true, slow }),
                 packed_rows: None,
+                are_tombstones: false,
             };
             let first = peer.clone();
             let stored = staging.request(peer, async move { first.far.stage(stage).await });

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
@@ -35,6 +36,8 @@ pub(crate) struct Staging {
     pub(crate) lease: Lease,
     /// The ledger had reached this before any of its copies was confirmed.
     pub(crate) since: Position,
+    /// Set if it is a withdrawal's. See [`Stage::are_tombstones`].
+    pub(crate) has_only_tombstones: AtomicBool,
     settlement: Arc<Settlement>,
     /// How to store the segment with each number. Until this is set, none is compressed.
     packing: OnceLock<Box<dyn Fn(u32) -> Packing + Send + Sync>>,
@@ -67,6 +70,7 @@ impl Staging {
             id,
             lease,
             since,
+            has_only_tombstones: AtomicBool::default(),
             settlement: Arc::new(settlement),
             packing: OnceLock::new(),
         })
@@ -210,6 +214,7 @@ impl Stager {
                 packings: staging.packings(segments.iter().map(|&index| &group[index].0)),
                 relay: None,
                 packed_rows: None,
+                are_tombstones: staging.has_only_tombstones.load(Relaxed),
             };
             async move { peer.far.stage(stage).await.map(drop) }
         };

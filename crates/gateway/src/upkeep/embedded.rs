@@ -48,8 +48,16 @@ impl Keeper {
     /// Flushes and merges a store that nobody else has open, and gives its state afterwards.
     /// It is rid of the rows that were retracted by version `purged`, which this brings up to date.
     pub async fn tidy_alone(self: &Arc<Self>, purged: &mut Version) -> Result<State> {
-        Box::pin(self.flush_on_opening()).await;
+        Box::pin(self.flush_before_tidying()).await;
         self.steward().tidy_alone(purged).await
+    }
+
+    /// Rewrites what has expired rows in a store that is full, so that a collection can free those.
+    pub async fn make_room(self: &Arc<Self>) {
+        Box::pin(self.flush_before_tidying()).await;
+        if let Err(error) = Box::pin(self.steward().purge_while_in_use()).await {
+            tracing::warn!(%error, "cannot rewrite segments that have expired rows");
+        }
     }
 
     /// Begins a new epoch, and moves the fence as near to `epoch` as this process's leases allow.
@@ -57,9 +65,9 @@ impl Keeper {
         self.steward().move_fence_towards(epoch).await
     }
 
-    /// Flushes an embedded store that has just been opened. If it has garbage, it is about to be
+    /// Flushes an embedded store that has just been opened, or is full. If it has garbage, it is about to be
     /// written to anyway, and so even the shortest tail is flushed.
-    async fn flush_on_opening(self: &Arc<Self>) {
+    async fn flush_before_tidying(self: &Arc<Self>) {
         let state = self.view.roster.ledger.known();
         let has_garbage = state.has_retired();
         for catalog in state.catalogs.iter() {

@@ -25,6 +25,9 @@ const STOCK_TIMEOUT_PER_SEGMENT: Duration = Duration::from_micros(100);
 /// Replicas that disagree on a merge will most likely do so again, so it is not tried for this long.
 const SET_ASIDE_FOR: Duration = Duration::from_secs(600);
 
+/// On a disk with less free than this, the steward only frees room. What is left is for the night.
+pub(crate) const LEAST_FREE_BYTES: u64 = 64 << 20;
+
 /// What is known of each node.
 #[derive(Clone, Default)]
 pub(crate) struct Census(Vec<Finding>);
@@ -142,6 +145,11 @@ impl Census {
         self.0.len() >= members.iter().len()
     }
 
+    /// The nodes that are [cramped](Finding::is_cramped).
+    pub(crate) fn cramped(&self) -> BTreeSet<NodeId> {
+        (0..).zip(&self.0).filter(|(_, of)| of.is_cramped()).map(|(node, _)| NodeId(node)).collect()
+    }
+
     /// Whether any node has been found to lack some segments, or to be unable to merge them.
     pub(crate) fn names_segments(&self) -> bool {
         self.0.iter().any(|of| !(of.lacking.is_empty() && of.unmergeable.is_empty()))
@@ -199,6 +207,11 @@ impl Census {
 }
 
 impl Finding {
+    /// Whether it answers, and its disk is too full for any of the steward's work but freeing room.
+    pub(crate) fn is_cramped(&self) -> bool {
+        self.absence.is_none() && self.usage.free_bytes < LEAST_FREE_BYTES
+    }
+
     pub(crate) fn note_errand(&mut self, has_failed: bool) {
         let now = Instant::now();
         self.failing = has_failed.then(|| (self.failing.map_or(now, |(first, _)| first), now));

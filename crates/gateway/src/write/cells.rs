@@ -1,11 +1,12 @@
 //! Staging a batch that comes through the gateway as segments of its own, one for each cell.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use skyweave_batch::Cuts;
 use skyweave_error::Result;
 use skyweave_ledger::{Entry, Segment, State};
-use skyweave_protocol::{Ingest, Stopwatch};
+use skyweave_protocol::{Ingest, Stopwatch, Withdraws};
 
 use super::Writer;
 use super::commit::Route;
@@ -62,6 +63,7 @@ impl Writer {
         stopwatch: &mut Stopwatch,
     ) -> Result<(Arc<Staging>, Vec<Segment>, Credit<'a>)> {
         let staging = Staging::new(self.view.roster.lease(&state), state.position);
+        staging.has_only_tombstones.store(ingest.withdraws == Withdraws::Listed, Relaxed);
         let layout = &sorted.layout;
         if is_packed {
             let packing = layout.compressed();

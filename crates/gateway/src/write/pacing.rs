@@ -9,11 +9,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::State;
-use skyweave_protocol::Ingest;
+use skyweave_protocol::{Ingest, Withdraws};
 use skyweave_sky::Cell;
 use tokio::time::sleep;
 
 use super::Writer;
+use crate::view::census::LEAST_FREE_BYTES;
 use crate::view::debt::{Addition, Arriving, Debt, SMALL_BYTES, Standing};
 
 /// How long a batch is held back when its catalog is just short of its limit.
@@ -142,6 +143,12 @@ impl Writer {
         let Some(refusal) = standing.and_then(|of| refusal(of, &ingest.catalog, added)) else {
             return Ok(());
         };
+        // Full nodes merge nothing until they have room, which a withdrawal may be meant to make.
+        let members = self.view.roster.ledger.known().members;
+        let is_full = |(node, _)| !self.view.roster.has_room(&members, node, LEAST_FREE_BYTES);
+        if ingest.withdraws == Withdraws::Listed && members.iter().any(is_full) {
+            return Ok(());
+        }
         // A batch that is stored must get its receipt, though another gateway has only just taken it.
         if self.is_key_used(self.view.latest().await?.into_state(), ingest).await? {
             return Ok(());

@@ -195,9 +195,11 @@ impl Node for RemoteNode {
     }
 
     async fn stage(&self, stage: Stage) -> Result<Option<Holders>> {
-        let Stage { disk, epoch, staging, segments, packings, relay, packed_rows } = stage;
+        let Stage { disk, epoch, staging, segments, packings, relay, packed_rows, are_tombstones } =
+            stage;
         let (numbers, rows): (_, Vec<_>) = segments.into_iter().unzip();
-        let request = Request::Stage { disk, epoch, staging, numbers, packings, relay };
+        let request =
+            Request::Stage { disk, epoch, staging, numbers, packings, relay, are_tombstones };
         self.send(&request, repack(&request, packed_rows, &rows)).await.map(|(holders, _)| holders)
     }
 

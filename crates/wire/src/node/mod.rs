@@ -33,6 +33,8 @@ pub(crate) enum Request {
         numbers: Vec<u32>,
         packings: Vec<Packing>,
         relay: Option<Relayed>,
+        #[serde(default)]
+        are_tombstones: bool,
     },
     Discard(StagingId),
     Read(Wanted),

@@ -84,10 +84,19 @@ impl Handler for Port {
             Request::Stage { numbers, .. } if numbers.len() != batches.len() => {
                 return Err(Error::internal("segments and their numbers do not tally"));
             }
-            Request::Stage { disk, epoch, staging, numbers, packings, relay } => {
+            Request::Stage { disk, epoch, staging, numbers, packings, relay, are_tombstones } => {
                 let segments = numbers.into_iter().zip(batches).collect();
                 let packed_rows = relay.as_ref().map(|_| body);
-                let stage = Stage { disk, epoch, staging, segments, packings, relay, packed_rows };
+                let stage = Stage {
+                    disk,
+                    epoch,
+                    staging,
+                    segments,
+                    packings,
+                    relay,
+                    packed_rows,
+                    are_tombstones,
+                };
                 single(&self.0.stage(stage).await?, &[])
             }
             _ if role != Some(Role::Gateway) => return Err(Error::Denied(GATEWAYS_ONLY.into())),

@@ -249,6 +249,15 @@ impl Steward {
         Ok(())
     }
 
+    /// Rewrites the segments of an embedded store that have expired rows, while others may be using it.
+    pub(crate) async fn purge_while_in_use(&self) -> Result<()> {
+        let (state, mut recutting) = (self.roster.call_roll().await?, Recutting::default());
+        if !recutting.purging.next_due(self, &state).await?.is_empty() {
+            self.merge_all(state, Urgency::Tidying, &mut recutting).await?;
+        }
+        Ok(())
+    }
+
     /// Takes the office, and merges until nothing is left to merge.
     async fn merge_all(
         &self,

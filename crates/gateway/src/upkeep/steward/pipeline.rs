@@ -43,8 +43,10 @@ impl Pipeline {
     pub(super) fn under_way(&self) -> Option<UnderWay> {
         let (mut stages, mut under_way) = (self.stages.lock(), UnderWay::default());
         stages.all.retain(|job| job.strong_count() > 0);
-        let jobs = stages.all.iter().filter_map(Weak::upgrade);
-        under_way.places.extend(jobs.map(|job| job.rewrite.place()));
+        for job in stages.all.iter().filter_map(Weak::upgrade) {
+            under_way.places.insert(job.rewrite.place());
+            job.rewrite.add_to(&mut under_way.unwritten);
+        }
         for (&node, queue) in &stages.queues {
             let share = under_way.shares.entry(node).or_default();
             queue.iter().for_each(|job| share.add(job.rewrite.share));

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use skyweave_error::Result;
-use skyweave_ledger::{Catalog, Leaps, OwnerId, Segment, State, Version, Versions};
+use skyweave_ledger::{Catalog, Leaps, NodeId, OwnerId, Segment, State, Version, Versions};
 use skyweave_sky::Cell;
 use skyweave_store::StagingId;
 use tokio::time::Instant;
@@ -22,7 +22,7 @@ const BATCHES_PER_ROUND: usize = 1024;
 const MOST_PENDING: usize = 16 * BATCHES_PER_ROUND;
 
 /// A retention takes a few more batches all the time, so a cluster rewrites a segment only once this
-/// part of its versions has gone.
+/// part of its versions has gone, unless a node that has it needs the room.
 const LAPSED_PART: u64 = 4;
 
 /// To find those takes a look at every segment, so it gets only this part of the steward's time.
@@ -56,7 +56,7 @@ impl Purging {
 
     /// As [`Self::due`], for a store that has no later round. It looks on until it finds some.
     pub(super) async fn next_due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
-        self.lapsed = lapsed_segments(state, u64::MAX);
+        self.lapsed = lapsed_segments(state, |_| u64::MAX);
         loop {
             let (before, due) = (self.taken_up.len(), self.found_due(steward, state).await?);
             if !due.is_empty() || self.taken_up.len() == before {
@@ -74,12 +74,22 @@ impl Purging {
     }
 
     /// The segments to rewrite, for their retracted rows or for their hidden ones.
-    pub(super) async fn due(&mut self, steward: &Steward, state: &State) -> Result<ToPurge> {
+    pub(super) async fn due(
+        &mut self,
+        steward: &Steward,
+        state: &State,
+        cramped: BTreeSet<NodeId>,
+    ) -> Result<ToPurge> {
         if state.catalogs.kept().any(|catalog| catalog.retention.lapsed().batches > 0)
             && self.next_look.is_none_or(|next| next <= Instant::now())
         {
             let state = state.clone();
-            let look = move || lapsed_segments(&state, LAPSED_PART);
+            let part =
+                move |of: &Segment| match of.holders.iter().any(|it| cramped.contains(&it.node)) {
+                    true => u64::MAX,
+                    false => LAPSED_PART,
+                };
+            let look = move || lapsed_segments(&state, part);
             let (lapsed, took) = steward.workers.costed_in_background(look).await?;
             (self.lapsed, self.next_look) = (lapsed, Some(Instant::now() + took * REST_PER_LOOK));
         }
@@ -158,12 +168,14 @@ impl Purging {
     }
 }
 
-/// Some segments in which at least this `part` of the versions has lapsed, and can no longer be asked for.
-fn lapsed_segments(state: &State, part: u64) -> ToPurge {
+/// Some segments in which at least their `part` of the versions has lapsed, and can no longer be asked for.
+fn lapsed_segments(state: &State, part: impl Fn(&Segment) -> u64) -> ToPurge {
+    let part = &part;
     let each = state.catalogs.kept().flat_map(|catalog| {
         let last = catalog.retention.lapsed_by(state.calendar.horizon).through;
         let leaps = &state.catalogs.leaps;
-        let is_due = move |segment: &&Segment| has_lost(part, segment.versions, last, leaps);
+        let is_due =
+            move |segment: &&Segment| has_lost(part(segment), segment.versions, last, leaps);
         let segments = catalog.segments.cut().take_while(move |_| last > Version(0));
         segments.filter(is_due).map(|segment| (segment.id, (catalog.id(), segment.cell)))
     });

@@ -108,7 +108,10 @@ impl Shift<'_> {
         let (roster, staging) = (&self.steward.roster, staging_for(&state));
         let lease = roster.lease(&state);
         let to_purge = match urgency {
-            Urgency::Usual => purging.due(self.steward, &state).await?,
+            Urgency::Usual => {
+                let cramped = self.census.lock().await.cramped();
+                purging.due(self.steward, &state, cramped).await?
+            }
             Urgency::Tidying => purging.next_due(self.steward, &state).await?,
             Urgency::InUse(catalog, _) => plan::to_sift(&state, Some(catalog)),
             Urgency::BesideRepair => ToPurge::new(),
@@ -180,6 +183,10 @@ impl Shift<'_> {
         let mut census = self.census.lock().await;
         let others = Vec::from_iter(partners.iter().filter_map(|of| census.of(**of).merging.last));
         census.of_mut(node).note_errand(outcomes.is_err());
+        // Until the next census says how full it is.
+        let made = outcomes.iter().flatten().flatten().flatten();
+        let spare_bytes = &mut census.of_mut(node).usage.spare_bytes;
+        *spare_bytes = spare_bytes.saturating_sub(made.map(|new| new.bytes).sum());
         census.of_mut(node).merging.note(timing, &others);
         let name = &state.members.get(node).name;
         outcomes.inspect_err(|error| tracing::warn!(node = name, %error, "cannot rewrite")).ok()

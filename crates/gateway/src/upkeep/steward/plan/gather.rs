@@ -25,7 +25,7 @@ pub(super) fn gather(
     settled: Version,
     names: &mut impl Iterator<Item = SegmentId>,
 ) -> (Vec<Rewrite>, bool) {
-    let (Scene { state, census, .. }, UnderWay { places, shares }) = (scene, under_way);
+    let (Scene { state, census, .. }, UnderWay { places, shares, .. }) = (scene, under_way);
     let (mut all, mut needless, mut put_off) = (Vec::new(), Vec::new(), 0);
     for &place @ (id, cell) in &backlog.to_gather {
         let next = places.range(place..).next();

@@ -3,6 +3,7 @@
 mod amiss;
 mod backlog;
 mod board;
+mod cramped;
 mod evening;
 mod gather;
 mod of_cell;
@@ -34,9 +35,6 @@ pub(super) use self::weights::Weights;
 use super::Upkeep;
 use crate::view::census::Census;
 
-/// A disk with less free than this gets nothing from the steward. What is left is for the night.
-const LEAST_FREE_BYTES: u64 = 64 << 20;
-
 /// A node that fails an errand gets no other for this long, so that it cannot hold up every round.
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 
@@ -63,7 +61,7 @@ impl Scene {
     fn is_open(&self, node: NodeId) -> bool {
         self.answers(node)
             && self.state.members.status(node) == Status::Serving
-            && self.census.of(node).usage.free_bytes >= LEAST_FREE_BYTES
+            && !self.census.of(node).is_cramped()
             && !self.has_failed(node)
     }
 

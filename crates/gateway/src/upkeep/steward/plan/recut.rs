@@ -12,6 +12,7 @@ use skyweave_store::{SegmentId, StagingId};
 
 use super::Scene;
 use super::backlog::{Backlog, Place, sorters};
+use super::cramped::{Unwritten, nodes_to_free};
 use super::gather::gather;
 use super::of_cell::{BYTES_PER_NODE, MOST_UNMERGED, OVERHEAD_PER_NODE, OfCell};
 use super::sifting::{sifting, to_sift};
@@ -65,6 +66,7 @@ pub(in crate::upkeep::steward) struct UnderWay {
     pub(in crate::upkeep::steward) places: BTreeSet<Place>,
     /// What each node has yet to be sent.
     pub(in crate::upkeep::steward) shares: BTreeMap<NodeId, Share>,
+    pub(in crate::upkeep::steward) unwritten: Unwritten,
 }
 
 /// The segments that are rewritten even if there is nothing to merge them with.
@@ -89,7 +91,7 @@ pub(in crate::upkeep::steward) enum Urgency {
     /// Endangered segments are being copied. Only cells with many segments are merged, or their
     /// queries would grow ever slower.
     BesideRepair,
-    /// Nobody else is using the store, so no cell is about to get more rows.
+    /// Nobody else is using the store, or it is full, so no cell is about to get more rows.
     Tidying,
     /// An embedded store is taking batches for this catalog. One of them waits for the merging, which
     /// leaves out what came after this version, or other senders could keep it going for ever.
@@ -141,7 +143,7 @@ pub(in crate::upkeep::steward) fn recut(
         true => gather(scene, (backlog, &mut under_way), &mut sorters, scope.settled, &mut names),
         false => Default::default(),
     };
-    let UnderWay { places, mut shares } = under_way;
+    let UnderWay { places, mut shares, mut unwritten } = under_way;
     let is_full = |shares: &BTreeMap<NodeId, Share>, node: &NodeId| {
         shares.get(node).is_some_and(|share| {
             share.rewrites >= census.of(*node).merging.pace.items
@@ -177,20 +179,24 @@ pub(in crate::upkeep::steward) fn recut(
             let is_settled = owner.catalog.is_some()
                 && kind.segments.iter().all(|segment| segment.versions.newest <= scope.settled);
             let enough = if is_settled || slows_senders { FEWEST_MERGED } else { MOST_UNMERGED };
+            let alone = kind.segments.iter().find(|segment| to_purge.contains_key(&segment.id));
             let old = if is_division {
                 &kind.segments[..kind.fitting(|_, _| true).max(1)]
             } else if kind.mergeable().len() >= enough.min(kind.most_merged()) {
                 kind.mergeable()
             } else {
-                let alone = kind.segments.iter().find(|segment| to_purge.contains_key(&segment.id));
                 let Some(alone) = alone else { continue };
                 std::slice::from_ref(alone)
             };
             let is_crowded =
                 owner.catalog.is_some() && kind.segments.len() >= SEGMENTS_OF_A_CROWDED_CELL;
-            let Some(nodes) = nodes_for(scene, cell, old, is_crowded || slows_senders) else {
-                continue;
+            let usual =
+                nodes_for(scene, cell, old, is_crowded || slows_senders).map(|it| (old, it));
+            let to_free_room = || {
+                let nodes = nodes_to_free(scene, cell, alone?, &unwritten)?;
+                Some((std::slice::from_ref(alone?), nodes))
             };
+            let Some((old, nodes)) = usual.or_else(to_free_room) else { continue };
             let has_room = !nodes.iter().any(|node| is_full(&shares, node));
             has_more |= is_crowded || !has_room;
             if !has_room {
@@ -208,7 +214,9 @@ pub(in crate::upkeep::steward) fn recut(
             let is_pressing = is_crowded
                 || nodes.iter().any(|node| behind.contains(node))
                 || (*now - waiting.since >= LONGEST_GIVING_WAY && old.len() >= MOST_UNMERGED);
-            all.push(Rewrite { owner: id, recipe, nodes, share, is_pressing });
+            let rewrite = Rewrite { owner: id, recipe, nodes, share, is_pressing };
+            rewrite.add_to(&mut unwritten);
+            all.push(rewrite);
         }
     }
     all.iter().for_each(|rewrite| backlog.note_planned(rewrite.place(), *now));
@@ -216,6 +224,10 @@ pub(in crate::upkeep::steward) fn recut(
 }
 
 impl Rewrite {
+    pub(in crate::upkeep::steward) fn add_to(&self, unwritten: &mut Unwritten) {
+        self.nodes.iter().for_each(|&node| *unwritten.entry(node).or_default() += self.share.bytes);
+    }
+
     pub(in crate::upkeep::steward) fn place(&self) -> Place {
         (self.owner, self.recipe.gathered_cell().unwrap_or(self.recipe.old[0].cell))
     }

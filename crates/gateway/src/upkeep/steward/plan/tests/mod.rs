@@ -493,3 +493,30 @@ fn a_batch_of_an_embedded_store_does_not_wait_for_later_batches_to_be_merged() {
     let rewrites = first_plan(&scene, scope).all;
     assert_eq!(Vec::from_iter(rewrites.iter().map(|rewrite| rewrite.recipe.old.len())), [5]);
 }
+
+#[test]
+fn full_nodes_rewrite_only_what_frees_room_and_no_more_than_their_reserves_hold() {
+    let mut scene = stocked();
+    (0..8).for_each(|_| scene.commit((0..192).map(cell), 1000));
+    for node in (0..10).map(NodeId) {
+        scene.census.of_mut(node).usage = Usage { spare_bytes: 2500, ..Usage::default() };
+    }
+    let Scene { state, upkeep, .. } = &scene;
+    let debt = Inventory::default().at(state, |totals| Debt::count(state, totals, upkeep));
+    let plan = |to_purge: &ToPurge| {
+        let fresh = (&mut Backlog::default(), UnderWay::default());
+        let scope = Urgency::Usual.scope(state.version());
+        recut((&scene, &debt), fresh, scope, to_purge, StagingId::fresh()).all
+    };
+    assert!(plan(&ToPurge::new()).is_empty());
+
+    let stars = state.catalogs.get("stars").unwrap();
+    let all = plan(&stars.segments.iter().map(|of| (of.id, (stars.id(), of.cell))).collect());
+    let mut unwritten = Default::default();
+    for rewrite in &all {
+        let [old] = &rewrite.recipe.old[..] else { panic!("it merges") };
+        assert!(old.holders.iter().all(|holder| rewrite.nodes.contains(&holder.node)));
+        rewrite.add_to(&mut unwritten);
+    }
+    assert_eq!(unwritten.values().max(), Some(&2000));
+}
