@@ -188,3 +188,14 @@ def test_what_has_no_clear_meaning_is_refused(options, reason):
 def test_a_receipt_is_only_of_its_batchs_surroundings(sky, names, name, wanted):
     with pytest.raises(InvalidInput, match="a batch's match"):
         sky.ingest(name, LEFT, match={names[1]: wanted})
+
+
+def test_no_radius_is_planned_by_the_segments_however_many_cells_they_serve(tmp_path):
+    """Planning once went through all the cells for each of them, and so never ended."""
+    left, right = all_sky(1, 40), all_sky(2, 40, first_id=100)
+    with skyweave.open(tmp_path, rows_per_cell=10) as sky:
+        sky.ingest("left", left)
+        sky.ingest("right", right)
+        sky.ingest("survey", all_sky(3, 100_000))
+        found = sky.match("left", "right", None, find="nearest").to_arrow(timeout=120)
+    brute_force.assert_same(found, brute_force.match(left, right, 180 * 3600, find="nearest"))

@@ -10,6 +10,6 @@ A request is bounded by the segments that it names, which were few, so nothing m
 **Fix.** The search goes through the catalog's own segments (`homes_near` in `ledger/src/segments.rs`), so its work grows with what it names. Segments that the query's version cannot see are left out once, beforehand, for they cost work and are never named.
 The gateway also yields between the requests of such a match, which lets its deadline end it.
 
-**Test.** The match with no radius in `tests/cluster/test_small_catalogs.py`.
+**Test.** `test_no_radius_is_planned_by_the_segments_however_many_cells_they_serve`.
 
 **Cost.** None. A receipt always has a radius.

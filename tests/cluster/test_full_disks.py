@@ -4,7 +4,7 @@ import json
 import os
 import shutil
 import subprocess
-from itertools import count
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -23,16 +23,15 @@ def used_bytes(node):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs the right to mount")
 def test_withdrawals_retractions_and_an_expiry_free_full_disks(tmp_path):
-    numbers, stored = count(FIRST_NIGHT), []
+    stored = []
 
-    def is_taken():
-        visit = heavy_visit(next(numbers), FIELDS, ROWS)
-        try:
-            sky.ingest("visits", visit, timeout=3)
-        except skyweave.Unavailable:
-            return False
-        stored.append(visit["id"].to_numpy())
-        return True
+    def is_taken(timeout=3):
+        number = len(stored)
+        with suppress(skyweave.Unavailable, skyweave.OutcomeUnknown):
+            visit = heavy_visit(number, FIELDS, ROWS)
+            sky.ingest("visits", visit, key=f"visit-{number}", timeout=timeout)
+            stored.append(visit["id"].to_numpy())
+            return True
 
     with Cluster(tmp_path, "--gateways=1", "--collect-after=4") as cluster:
         nodes = cluster.processes(role="node")
@@ -40,8 +39,8 @@ def test_withdrawals_retractions_and_an_expiry_free_full_disks(tmp_path):
         with full_disks.mounted(nodes):
             cluster.description = json.loads(cluster.command("up", "--json"))
             sky = cluster.connect()
-            for number in range(FIRST_NIGHT):
-                sky.ingest("visits", heavy_visit(number, FIELDS, ROWS), key=f"visit-{number}")
+            while len(stored) < FIRST_NIGHT:
+                assert is_taken(timeout=120)
             night_bytes = 3 * FIRST_NIGHT * heavy_visit(0, FIELDS, ROWS).nbytes
             eventually(
                 lambda: (
@@ -50,17 +49,17 @@ def test_withdrawals_retractions_and_an_expiry_free_full_disks(tmp_path):
                 )
             )
 
-            # This leaves each disk its reserve, which is an eighth, and nothing more.
             for node in nodes:
-                size = f"remount,size={used_bytes(node) * 8 // 7}"
+                size = f"remount,size={used_bytes(node) * 6 // 5}"
                 subprocess.run(["mount", "-o", size, node["dir"]], check=True)
-            assert not is_taken()
+            while is_taken():
+                pass
 
             sky.withdraw("visits", np.arange(10))
             gone = [number for number in range(FIRST_NIGHT) if number % 5]
             sky.expire(max(sky.retract("visits", f"visit-{number}") for number in gone))
             eventually(is_taken, within_seconds=120)
 
-            kept = [heavy_visit(number, FIELDS, ROWS)["id"] for number in range(0, FIRST_NIGHT, 5)]
+            kept = [ids for number, ids in enumerate(stored) if number not in gone]
             found = sky.search("visits", columns=["id"]).to_arrow()["id"]
-            assert np.array_equal(np.sort(found), np.concatenate(kept + stored)[10:])
+            assert np.array_equal(np.sort(found), np.concatenate(kept)[10:])

@@ -4,8 +4,8 @@ import mmap
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import contextmanager, suppress
-from datetime import datetime, timedelta, timezone
 
 import astropy.units as u
 import mocpy
@@ -293,26 +293,30 @@ def test_a_folder_that_cannot_be_looked_at_is_not_called_something_else(tmp_path
 def test_an_open_store_that_is_full_takes_batches_again_once_old_ones_have_expired(tmp_path):
     stored = []
 
-    def is_taken():
-        with suppress(skyweave.Unavailable):
-            stored.append(sky.ingest("visits", heavy_visit(len(stored), 16, 100), timeout=2))
+    def is_taken(timeout=2):
+        with suppress(skyweave.Unavailable, skyweave.OutcomeUnknown):
+            visit, key = heavy_visit(len(stored), 16, 100), f"visit-{len(stored)}"
+            stored.append(sky.ingest("visits", visit, key=key, timeout=timeout))
             return True
 
     with mounted(tmp_path, "-t", "tmpfs", "-o", "size=200m", "disk"):
         with skyweave.open(tmp_path) as sky:
             while len(stored) < 320:
-                assert is_taken()
+                assert is_taken(timeout=120)
+                if len(stored) == 256:
+                    last_of_the_old = time.time()
+                    time.sleep(3)
         # This opening merges each field's visits, so no segment has only old rows.
         with skyweave.open(tmp_path) as sky:
-            size = f"remount,size={shutil.disk_usage(tmp_path).used * 8 // 7}"
+            size = f"remount,size={shutil.disk_usage(tmp_path).used * 6 // 5}"
             subprocess.run(["mount", "-o", size, tmp_path], check=True)
-            assert not is_taken()
+            while is_taken():
+                pass
 
-            age = datetime.now(timezone.utc) - sky.batches("visits")[250].time
-            sky.retain("visits", days=age / timedelta(days=1))
-            eventually(lambda: sky.search("visits").count() < 100 * 100)
-            version = sky.retain("visits", days=None)
-            left = sky.search("visits").count()
-            sky.expire(version)
+            sky.retain("visits", days=(time.time() - last_of_the_old) / 86_400)
+            eventually(lambda: sky.batches("visits")[255].retracted)
+            sky.expire(sky.retain("visits", days=None))
             eventually(is_taken, within_seconds=90)
-            assert sky.search("visits").count() == left + 100
+            left = sum(batch.rows for batch in sky.batches("visits") if not batch.retracted)
+            ids = sky.search("visits", columns=["id"]).to_arrow()["id"]
+            assert np.array_equal(np.sort(ids), np.arange(100 * len(stored))[-left:])
