@@ -7,12 +7,13 @@ and the steward gave no rewrite to a node with under 64 MiB free. So a full clus
 
 ## The choice
 
-Freeing room takes up to three steps, and each may go further into [the reserve](../crates/store/src/reserve.rs) than the one before.
+Freeing room takes up to four steps, and each may go further into [the reserve](../crates/store/src/reserve.rs) than the one before.
 
 | who writes | how much of the reserve must stay free |
 |---|---|
 | a batch, a saved result, a repair | all of it |
-| a withdrawal's tombstones, and a flush | three quarters |
+| a withdrawal's tombstones | three quarters |
+| a flush | half |
 | a rewrite | an eighth |
 | a sweep | none |
 
@@ -23,6 +24,9 @@ Writes that are under way count as done, or a burst would pass the check togethe
 The steward gives a full node [only the rewrites](../crates/gateway/src/upkeep/steward/plan/cramped.rs) of single segments that it has, and that are due for their expired rows.
 It counts each at its old size, which errs towards too much. One that seems too large is still tried by itself, once no garbage is waiting.
 Each round of sweeps gives the next round more room.
+
+A trial with small batches on disks of 120 MiB left 350 to 526 log segments that could not be flushed, for each flush was larger than its part of the reserve. So a flush that finds the disks full is tried again in smaller parts.
+An embedded store that has been full goes on rewriting at each collection until no expired rows are left. Otherwise it would free only a reserve's worth each time that it filled.
 
 ## What was not chosen
 

@@ -291,19 +291,20 @@ def test_a_folder_that_cannot_be_looked_at_is_not_called_something_else(tmp_path
 
 
 def test_an_open_store_that_is_full_takes_batches_again_once_old_ones_have_expired(tmp_path):
-    stored = []
+    others = []
 
-    def is_taken(timeout=2):
+    def is_taken():
+        """Each has its own catalog, so it leaves no garbage whose collection would make room."""
+        name = f"other_{len(others)}"
         with suppress(skyweave.Unavailable, skyweave.OutcomeUnknown):
-            visit, key = heavy_visit(len(stored), 16, 100), f"visit-{len(stored)}"
-            stored.append(sky.ingest("visits", visit, key=key, timeout=timeout))
+            others.append(sky.ingest(name, heavy_visit(0, 1, 1000), key="only", timeout=2))
             return True
 
     with mounted(tmp_path, "-t", "tmpfs", "-o", "size=200m", "disk"):
         with skyweave.open(tmp_path) as sky:
-            while len(stored) < 320:
-                assert is_taken(timeout=120)
-                if len(stored) == 256:
+            for number in range(320):
+                sky.ingest("visits", heavy_visit(number, 16, 100))
+                if number == 255:
                     last_of_the_old = time.time()
                     time.sleep(3)
         # This opening merges each field's visits, so no segment has only old rows.
@@ -319,4 +320,4 @@ def test_an_open_store_that_is_full_takes_batches_again_once_old_ones_have_expir
             eventually(is_taken, within_seconds=90)
             left = sum(batch.rows for batch in sky.batches("visits") if not batch.retracted)
             ids = sky.search("visits", columns=["id"]).to_arrow()["id"]
-            assert np.array_equal(np.sort(ids), np.arange(100 * len(stored))[-left:])
+            assert np.array_equal(np.sort(ids), np.arange(32_000 - left, 32_000))

@@ -4,6 +4,7 @@
 //! such a thing. The fence waits for the leases of every process, which each shows by its
 //! [`StoreLock`]. journal/0146-collecting-while-open.md has the alternatives.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub(crate) struct Collector {
     lock: Weak<StoreLock>,
     /// When this process may next collect, and an epoch that will by then have begun long enough ago.
     next: Mutex<(Instant, Epoch)>,
+    /// Whether it has been full, and has yet to free all its expired rows.
+    is_making_room: AtomicBool,
 }
 
 impl Collector {
@@ -44,7 +47,7 @@ impl Collector {
         // The wait counts from any process's last collection, or short openings would never collect.
         let wait = TIME_BETWEEN_COLLECTIONS.saturating_sub(lock.time_since_collection());
         let next = Mutex::new((Instant::now() + wait, now));
-        Self { store, log, lock: Arc::downgrade(lock), next }
+        Self { store, log, lock: Arc::downgrade(lock), next, is_making_room: AtomicBool::default() }
     }
 
     pub(crate) fn store(&self) -> Arc<Store> {
@@ -52,7 +55,7 @@ impl Collector {
     }
 
     pub(crate) fn is_short_of_room(&self) -> bool {
-        self.store.is_short_of_room()
+        self.store.is_short_of_room() || self.is_making_room.load(Relaxed)
     }
 
     /// Deletes old garbage, if that is due. A store that is full first makes garbage of its expired rows.
@@ -68,7 +71,7 @@ impl Collector {
         // The fence may move even if this call is given up.
         self.put_off(&lock, state.calendar.now);
         if self.is_short_of_room() {
-            keeper.make_room().await;
+            self.is_making_room.store(keeper.make_room().await, Relaxed);
         }
         let state = keeper.move_fence_towards(lock.oldest_other_lease(epoch_then)?).await?;
         let now = state.calendar.now;

@@ -143,7 +143,7 @@ impl StorageNode {
         let Some(segments) = self.workers.blocking(open).await? else { return Ok(false) };
         // A visit's sync then waits behind one portion at most.
         for (_, portion) in in_portions(segments, |(_, rows)| rows.bytes()) {
-            self.write_segments(("flush", Need::Preparing), epoch, portion).await?;
+            self.write_segments(("flush", Need::Flushing), epoch, portion).await?;
         }
         Ok(true)
     }

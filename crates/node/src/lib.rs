@@ -241,7 +241,7 @@ impl StorageNode {
         let named = segments.into_iter().map(|(number, rows)| {
             (staging.segment(number), NewSegment::Rows(rows, packings.next().unwrap_or_default()))
         });
-        let need = if are_tombstones { Need::Preparing } else { Need::Adding };
+        let need = if are_tombstones { Need::Withdrawing } else { Need::Adding };
         self.write_segments(("ingest", need), epoch, named.collect()).await?;
         metrics::counter!("skyweave_rows_staged_total").increment(rows as u64);
         Ok(())

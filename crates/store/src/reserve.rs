@@ -21,9 +21,11 @@ const WANTED_BYTES: u64 = 64 << 20;
 pub enum Need {
     /// They add to what is stored, and leave all of it.
     Adding,
-    /// They must come before a rewrite can free anything, as tombstones and flushes must.
-    Preparing,
-    /// They replace others. They leave only what a sweep needs.
+    /// They are a withdrawal's tombstones.
+    Withdrawing,
+    /// They replace log segments, whose expired rows can be freed only after that.
+    Flushing,
+    /// They replace other segments, and leave only what a sweep needs.
     Rewriting,
 }
 
@@ -47,7 +49,8 @@ impl Fill {
     fn must_leave_bytes(self, need: Need) -> u64 {
         match need {
             Need::Adding => self.reserve_bytes,
-            Need::Preparing => self.reserve_bytes / 4 * 3,
+            Need::Withdrawing => self.reserve_bytes / 4 * 3,
+            Need::Flushing => self.reserve_bytes / 2,
             Need::Rewriting => self.reserve_bytes / 8,
         }
     }
@@ -129,7 +132,7 @@ mod tests {
     fn tombstones_leave_room_for_the_largest_merged_segment_and_then_for_a_sweep() {
         let room = |need, free_bytes| with_free(free_bytes)().unwrap().room_bytes(need);
         assert_eq!(room(Need::Adding, WANTED_BYTES), 0);
-        let left = WANTED_BYTES - room(Need::Preparing, WANTED_BYTES);
+        let left = WANTED_BYTES - room(Need::Withdrawing, WANTED_BYTES);
         assert!(left < WANTED_BYTES);
         assert!((32 * MIB..left - 2 * MIB).contains(&room(Need::Rewriting, left)));
     }

@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
+use skyweave_error::Error;
 use skyweave_ledger::{Catalog, Segment, State, district_of};
 use skyweave_protocol::{Backoff, Priority};
 use skyweave_sky::Cell;
@@ -38,6 +39,10 @@ const ENOUGH_LAYERS_OF_OBJECTS: usize = 16;
 /// One flush has no more, counting what each column takes besides its values. One node gets them all.
 const MOST_BYTES: usize = 64 << 20;
 
+/// A flush needs room for its rows until their log segments are swept. Each time that it finds the
+/// disks full, its parts shrink to a quarter, and after so many times they have 256 KiB.
+const MOST_SHRINKINGS: u32 = 4;
+
 /// Nor do its footprints have more cells, for each may bring segments. A wide district has half as many.
 const MOST_PLACES: usize = 8192;
 
@@ -63,13 +68,21 @@ pub(super) struct Due {
     pub(super) written_at: Priority,
     /// How often this gateway has failed to flush the oldest.
     pub(super) failures: u32,
+    /// How many of those failures were for want of room.
+    refusals: u32,
 }
 
 impl Due {
     pub(super) fn new<'a>(catalog: &Catalog, logs: impl Iterator<Item = &'a Segment>) -> Self {
         let mut logs = Vec::from_iter(logs.cloned());
         logs.sort_by_key(|log| log.versions.oldest);
-        Self { catalog: catalog.clone(), logs, written_at: Priority::High, failures: 0 }
+        Self {
+            catalog: catalog.clone(),
+            logs,
+            written_at: Priority::High,
+            failures: 0,
+            refusals: 0,
+        }
     }
 
     /// The same log segments in even parts, each of which has one set of columns and fits in one
@@ -79,9 +92,10 @@ impl Due {
         logs.sort_by_key(|log| (log.shape != self.logs[0].shape, log.shape));
         let overhead_bytes = self.catalog.layout.overhead_bytes();
         let bytes = |log: &&Segment| log.bytes as usize + overhead_bytes;
+        let most_bytes = MOST_BYTES >> (2 * self.refusals.min(MOST_SHRINKINGS));
         for alike in logs.chunk_by(|a, b| a.shape == b.shape) {
             let all: usize = alike.iter().map(bytes).sum();
-            let each = all.div_ceil(all.div_ceil(MOST_BYTES).max(1));
+            let each = all.div_ceil(all.div_ceil(most_bytes).max(1));
             let (mut taken, mut places) = (0, BTreeSet::new());
             let has_room = |log: &&Segment, _: &&Segment| {
                 taken += bytes(log);
@@ -122,6 +136,7 @@ struct Seen {
     /// When it was last found to be unreadable.
     put_off: Option<Instant>,
     failures: u32,
+    refusals: u32,
     backoff: Backoff,
 }
 
@@ -144,12 +159,13 @@ impl Waiting {
     }
 
     /// Notes that this gateway is no longer flushing `logs`. Any that are left must pause.
-    pub(super) fn end(&mut self, logs: &[Segment], has_failed: bool) {
+    pub(super) fn end(&mut self, logs: &[Segment], errors: &[Error]) {
         for log in logs {
             let Some(seen) = self.seen.get_mut(&log.id) else { continue };
             seen.is_under_way = false;
-            if has_failed {
+            if !errors.is_empty() {
                 seen.failures += 1;
+                seen.refusals += u32::from(errors.iter().any(Error::is_full));
                 seen.backoff.fail();
             }
         }
@@ -170,14 +186,19 @@ impl Waiting {
                 let turn = (now - since).div_duration_f64(patience.max(SHORTEST_TURN)) as usize;
                 let own = self.own.get(&logs[turn % logs.len()].id).copied();
                 let is_ours = own.is_some() || (is_steward && now - since >= patience);
-                let Seen { failures, backoff, .. } = self.seen[&logs[0].id];
+                let Seen { failures, refusals, backoff, .. } = self.seen[&logs[0].id];
                 let is_under_way = logs.iter().any(|log| self.seen[&log.id].is_under_way);
                 if is_ours && !is_under_way && backoff.left().is_zero() {
                     for log in &logs {
                         self.seen.entry(log.id).and_modify(|seen| seen.is_under_way = true);
                     }
                     let due = Due::new(catalog, logs.into_iter());
-                    begun.push(Due { written_at: own.unwrap_or(due.written_at), failures, ..due });
+                    begun.push(Due {
+                        written_at: own.unwrap_or(due.written_at),
+                        failures,
+                        refusals,
+                        ..due
+                    });
                 }
             }
         }
@@ -192,6 +213,7 @@ impl Waiting {
             is_under_way: false,
             put_off: None,
             failures: 0,
+            refusals: 0,
             backoff: AFTER_A_FAILURE,
         };
         let tails = || state.catalogs.iter().map(|catalog| catalog.segments.tail());

@@ -53,11 +53,13 @@ impl Keeper {
     }
 
     /// Rewrites what has expired rows in a store that is full, so that a collection can free those.
-    pub async fn make_room(self: &Arc<Self>) {
+    /// Says whether it found any, in which case more may fit after that collection.
+    pub async fn make_room(self: &Arc<Self>) -> bool {
         Box::pin(self.flush_before_tidying()).await;
-        if let Err(error) = Box::pin(self.steward().purge_while_in_use()).await {
+        Box::pin(self.steward().purge_while_in_use()).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot rewrite segments that have expired rows");
-        }
+            false
+        })
     }
 
     /// Begins a new epoch, and moves the fence as near to `epoch` as this process's leases allow.

@@ -122,12 +122,13 @@ impl Keeper {
         let others = join_all(parts.map(|part| stage(part).and_then(commit)));
         let (oldest, mut outcomes) = join(stage(oldest), others).await;
         outcomes.push(async { commit(oldest?).await }.await);
-        for error in outcomes.iter().filter_map(|outcome| outcome.as_ref().err()) {
+        let errors = Vec::from_iter(outcomes.into_iter().filter_map(Result::err));
+        for error in &errors {
             if !matches!(error, Error::Conflict(_)) {
                 tracing::warn!(%error, "cannot flush");
             }
         }
-        self.flushing.waiting.lock().end(&due.logs, outcomes.iter().any(Result::is_err));
+        self.flushing.waiting.lock().end(&due.logs, &errors);
     }
 
     /// Flushes the whole tail of `catalog`, whoever wrote it, if it has `enough` log segments.

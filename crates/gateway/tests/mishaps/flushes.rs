@@ -138,6 +138,22 @@ async fn a_flush_that_keeps_failing_is_tried_less_and_less_often() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_tail_that_is_larger_than_the_reserve_of_full_disks_is_flushed_in_parts() {
+    let site = Site::of(3, |_| {});
+    let watched = Watched::on(&site, |_, _| 0).await;
+    for visit in 0..60 {
+        watched.visit(visit, 10.0, 5000).await;
+    }
+    assert!(tail(&site).await > 40);
+    for (disk, _) in &site.disks {
+        let used_bytes = disk.state().used_bytes();
+        disk.state().total_bytes = used_bytes / 7 * 8;
+    }
+    sleep(900 * SECOND).await;
+    assert_eq!((tail(&site).await, site.read("stars").await), (0, Ok(300_001)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_holder_with_a_wrong_value_that_passes_its_checksum_spoils_no_copy() {
     for bad in 0..3 {
         let site = Site::of(3, |_| {});

@@ -250,12 +250,13 @@ impl Steward {
     }
 
     /// Rewrites the segments of an embedded store that have expired rows, while others may be using it.
-    pub(crate) async fn purge_while_in_use(&self) -> Result<()> {
+    /// Says whether there were any.
+    pub(crate) async fn purge_while_in_use(&self) -> Result<bool> {
         let (state, mut recutting) = (self.roster.call_roll().await?, Recutting::default());
-        if !recutting.purging.next_due(self, &state).await?.is_empty() {
-            self.merge_all(state, Urgency::Tidying, &mut recutting).await?;
+        if recutting.purging.next_due(self, &state).await?.is_empty() {
+            return Ok(false);
         }
-        Ok(())
+        self.merge_all(state, Urgency::Tidying, &mut recutting).await.map(|_| true)
     }
 
     /// Takes the office, and merges until nothing is left to merge.
