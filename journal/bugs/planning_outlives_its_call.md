@@ -20,4 +20,7 @@ What is left is to plan in a process that can be killed, or to change DataFusion
 so the work on one `SELECT` is what remains. `a_later_select_is_not_planned_once_the_caller_has_gone`, in `crates/sql/src/planned.rs`, shows that.
 A lower limit on columns would end the rest, but 5727d02d plans `SELECT *` of 3,900 columns in 3 s, and that must go on working.
 
+**A later look.** An independent tester met this again. In DataFusion 55.3, every list of a `SELECT` goes through that function, by way of `try_process_unnest`, even if it has no `UNNEST`, and no option leaves it out.
+Planning a bare `SELECT *` ourselves would mend only that one form. So the cure is a patched copy of `datafusion-sql`, or a later release of it. Nothing was changed.
+
 **Its test** is [`planning_outlives_its_call.py`](../../tests/known_issues/planning_outlives_its_call.py), which is expected to fail.

@@ -302,12 +302,15 @@ def test_an_open_store_that_is_full_takes_batches_again_once_old_ones_have_expir
 
     with mounted(tmp_path, "-t", "tmpfs", "-o", "size=200m", "disk"):
         with skyweave.open(tmp_path) as sky:
-            for number in range(320):
-                sky.ingest("visits", heavy_visit(number, 16, 100))
-                if number == 255:
+            for night in range(4):
+                visits = [heavy_visit(16 * night + field, 16, 500) for field in range(16)]
+                sky.ingest("visits", pa.concat_tables(visits))
+                if night == 2:
                     last_of_the_old = time.time()
                     time.sleep(3)
-        # This opening merges each field's visits, so no segment has only old rows.
+            sky.ingest("mistake", all_sky(1, 10))
+            sky.expire(sky.drop("mistake"))
+        # That garbage has this opening merge the nights, so no segment has only old rows.
         with skyweave.open(tmp_path) as sky:
             size = f"remount,size={shutil.disk_usage(tmp_path).used * 6 // 5}"
             subprocess.run(["mount", "-o", size, tmp_path], check=True)
@@ -315,7 +318,7 @@ def test_an_open_store_that_is_full_takes_batches_again_once_old_ones_have_expir
                 pass
 
             sky.retain("visits", days=(time.time() - last_of_the_old) / 86_400)
-            eventually(lambda: sky.batches("visits")[255].retracted)
+            eventually(lambda: sky.batches("visits")[2].retracted)
             sky.expire(sky.retain("visits", days=None))
             eventually(is_taken, within_seconds=90)
             left = sum(batch.rows for batch in sky.batches("visits") if not batch.retracted)
