@@ -11,6 +11,6 @@ A withdrawal's tombstones and a flush were refused in the same way. An embedded 
 While a node is full, a withdrawal is not refused because its catalog is behind with merging. An embedded store that refuses a batch rewrites and collects while it stays open.
 
 **Tests.** `tests/cluster/test_full_disks.py`, `test_an_open_store_that_is_full_takes_batches_again_once_old_ones_have_expired` in `tests/embedded/test_disk.py`,
-`full_nodes_rewrite_only_what_frees_room_and_no_more_than_their_reserves_hold` among the steward's plans, and those in `store/src/reserve.rs`.
+`full_nodes_rewrite_only_what_frees_room_and_no_more_than_their_reserves_hold` among the steward's plans, `a_tail_that_is_larger_than_the_reserve_of_full_disks_is_flushed_in_parts`, and those in `store/src/reserve.rs`.
 
 **Cost.** A disk of under 2 GiB keeps a larger reserve, of up to 64 MiB. Each write changes one more atomic counter.

@@ -140,11 +140,13 @@ async fn a_flush_that_keeps_failing_is_tried_less_and_less_often() {
 #[tokio::test(start_paused = true)]
 async fn a_tail_that_is_larger_than_the_reserve_of_full_disks_is_flushed_in_parts() {
     let site = Site::of(3, |_| {});
-    let watched = Watched::on(&site, |_, _| 0).await;
-    for visit in 0..60 {
-        watched.visit(visit, 10.0, 5000).await;
+    let first_is_late =
+        |call: &str, before| 20_000 * u64::from((call, before) == ("make_images", 0));
+    let watched = Watched::on(&site, first_is_late).await;
+    for visit in 0..400 {
+        watched.visit(visit, 10.0, 750).await;
     }
-    assert!(tail(&site).await > 40);
+    assert_eq!(tail(&site).await, 400);
     for (disk, _) in &site.disks {
         let used_bytes = disk.state().used_bytes();
         disk.state().total_bytes = used_bytes / 7 * 8;
