@@ -22,6 +22,7 @@ One that differs is compared with the time of a new file. If that agrees with th
 
 The wait is at most the catalog's own span. By then, every batch from before the jump is old enough whatever the clock says.
 During the wait, a retention is never the first to give a version the new time, or a reader could still put all later batches in the future.
+That rule has since got [a limit](bugs/restarts_never_confirm_a_retention.md), and [the first reading](bugs/first_opener_with_a_fast_clock_retracts_fresh_batches.md) is checked too.
 
 ## What it does not cover
 

@@ -9,6 +9,7 @@ import pytest
 import skyweave
 from tests.backup.commands import CONFLICT, refusal, run
 from tests.embedded.snapshots import snapshot
+from tests.local_cluster import eventually
 from tests.test_times import SECOND, ids, now, star
 
 
@@ -35,9 +36,17 @@ def into_the_same_folders(copy, store):
     shutil.copytree(copy, store, dirs_exist_ok=True)
 
 
-@pytest.mark.parametrize("put_back", [into_a_new_folder, into_the_same_folders])
-def test_a_copy_that_is_put_back_uses_no_lost_version_or_id_or_time(twins, put_back):
+def by_renaming_it(copy, store):
+    shutil.rmtree(store)
+    copy.rename(store)
+
+
+@pytest.mark.parametrize("put_back", [into_a_new_folder, into_the_same_folders, by_renaming_it])
+@pytest.mark.parametrize("was_read", [True, False])
+def test_a_copy_that_is_put_back_uses_no_lost_version_or_id_or_time(twins, put_back, was_read):
     store, copy = twins
+    if was_read:
+        skyweave.open(copy).close()
     lost_version, lost_object = send(store, 1)
     lost_time = now()
     put_back(copy, store)
@@ -87,6 +96,23 @@ def test_a_mirror_leaves_its_retention_to_its_original(twins):
     shutil.copytree(store, mirror, dirs_exist_ok=True)
     with skyweave.open(mirror) as sky:
         assert ids(sky.search("stars")) == []
+
+
+@pytest.mark.parametrize("was_restored", [True, False])
+def test_a_moved_store_retracts_from_every_catalog_once_it_is_used(tmp_path, was_restored):
+    store = tmp_path / "store"
+    send(store, 0)
+    if was_restored:
+        run(store, "backup", tmp_path / "vault")
+        run(store := tmp_path / "restored", "restore", tmp_path / "vault")
+    with skyweave.open(store) as sky:
+        sky.retain("stars", days=0.5 * SECOND)
+    send(store, 1)
+    moved = shutil.copytree(store, tmp_path / "moved")
+    time.sleep(0.5)
+    with skyweave.open(moved) as sky:
+        sky.ingest("busy", star(2))
+        eventually(lambda: not ids(sky.search("stars")))
 
 
 def test_a_mirror_that_is_opened_in_mid_refresh_keeps_the_files_that_have_come(twins):

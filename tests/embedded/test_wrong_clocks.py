@@ -15,6 +15,7 @@ import skyweave
 from tests.embedded import child
 from tests.local_cluster import BINARY, eventually
 from tests.test_times import SECOND, ids, now, star
+from tests.upgrade.test_release_1bbd0934 import unpacked
 
 DAY = 86_400
 SEARCH = "sky.search('stars', at=datetime.now(timezone.utc)).count()"
@@ -28,11 +29,12 @@ def run_ahead(tmp_path_factory):
     source = Path(__file__).with_name("wrong_clock.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
 
-    def run(seconds, store, line):
+    def run(seconds, store, line, *switches):
         opening = "from datetime import *\nsky = skyweave.open(arguments[0])\n"
         refusable = f"try: {line}\nexcept skyweave.InvalidInput: pass"
-        with mock.patch.dict(os.environ, LD_PRELOAD=str(library), SECONDS_AHEAD=str(seconds)):
-            child.run(opening + refusable, store)
+        settings = {"LD_PRELOAD": str(library), "SECONDS_AHEAD": str(seconds)}
+        with mock.patch.dict(os.environ, settings | dict.fromkeys(switches, "1")):
+            return child.run(opening + refusable, store)
 
     return run
 
@@ -56,28 +58,55 @@ def test_one_process_is_outvoted(store, run_ahead, line, days):
             assert before <= sky.batches(catalog.name)[-1].time <= now()
 
 
-def test_a_reader_changes_nothing_though_no_earlier_reading_is_known(store, run_ahead):
-    (store / "clock").unlink()
-    run_ahead(366 * DAY, store, SEARCH)
+@pytest.mark.parametrize("seconds", [-1.8, 1.8])
+def test_so_is_one_whose_clock_is_only_a_little_wrong(store, run_ahead, seconds):
+    before = now()
+    run_ahead(seconds, store, INGEST)
+    after = now()
+    with skyweave.open(store) as sky:
+        assert before <= sky.batches("other")[0].time <= after
+
+
+@pytest.mark.parametrize("seconds", [-60, 366 * DAY])
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_so_is_the_first_to_open_the_store(store, run_ahead, seconds, is_restarted):
+    if not is_restarted:
+        (store / "clock").unlink()
+    before = now()
+    run_ahead(seconds, store, INGEST, *["RESTARTED"] * is_restarted)
+    with skyweave.open(store) as sky:
+        assert before <= sky.batches("other")[0].time <= now()
+
+
+@pytest.fixture(params=["it is the first to open the store", "its whole machine has jumped"])
+def read_a_year_ahead(request, store, run_ahead):
+    def read():
+        if "first" in request.param:
+            (store / "clock").unlink()
+        run_ahead(366 * DAY, store, SEARCH, *["FILES_TOO"] * ("machine" in request.param))
+
+    return read
+
+
+def test_a_reader_changes_nothing_though_no_earlier_reading_outvotes_it(store, read_a_year_ahead):
+    read_a_year_ahead()
     with skyweave.open(store) as sky:
         sky.ingest("stars", star(1))
         assert ids(sky.search("stars", at=now())) == [0, 1]
 
 
-def test_nor_does_one_who_finds_that_a_batch_is_really_due(store, run_ahead):
+def test_nor_does_one_who_finds_that_a_batch_is_really_due(store, read_a_year_ahead):
     with skyweave.open(store) as sky:
         sky.retain("stars", days=SECOND)
     time.sleep(1)
-    (store / "clock").unlink()
-    run_ahead(366 * DAY, store, SEARCH)
+    read_a_year_ahead()
     with skyweave.open(store) as sky:
         sky.ingest("other", star(1))
         assert sky.batches("other")[0].time <= now()
 
 
 def test_a_time_is_refused_if_later_batches_have_been_dated_after_it(store, run_ahead):
-    (store / "clock").unlink()
-    run_ahead(366 * DAY, store, INGEST)
+    run_ahead(366 * DAY, store, INGEST, "FILES_TOO")
     with skyweave.open(store) as sky:
         with pytest.raises(skyweave.NotFound, match="a wrong clock"):
             sky.search("stars", at=now())
@@ -89,7 +118,18 @@ def test_a_time_is_refused_if_later_batches_have_been_dated_after_it(store, run_
     # That still holds once the clock has caught up.
     (store / "clock").unlink()
     with pytest.raises(AssertionError, match=r"NotFound: .* clock has gone back"):
-        run_ahead(367 * DAY, store, f"sky.search('stars', at='{passed}')")
+        run_ahead(367 * DAY, store, f"sky.search('stars', at='{passed}')", "FILES_TOO")
+
+
+def test_an_answered_time_is_closed_to_the_writers_of_release_0_6(tmp_path, run_ahead):
+    unpacked("f12d19dc", tmp_path)
+    with skyweave.open(tmp_path / "store") as sky:
+        sky.ingest("other", star(0))
+        time.sleep(0.1)
+        assert ids(sky.search("other", at=(then := now()))) == [0]
+        # This batch is stamped before that time, as one is that such a writer has under way.
+        run_ahead(-30, tmp_path / "store", INGEST, "FILES_TOO")
+        assert sky.batches("other")[-1].time > then
 
 
 def test_a_retention_goes_on_in_a_store_that_is_only_read(store):
@@ -99,6 +139,17 @@ def test_a_retention_goes_on_in_a_store_that_is_only_read(store):
     def is_empty():
         with skyweave.open(store) as sky:
             return sky.search("stars").count() == 0
+
+    eventually(is_empty)
+
+
+def test_and_on_a_machine_that_is_restarted_between_any_two_reads(store, run_ahead):
+    with skyweave.open(store) as sky:
+        sky.retain("stars", days=SECOND)
+
+    def is_empty():
+        time.sleep(1.1)
+        return run_ahead(0, store, "print(sky.search('stars').count())", "RESTARTED") == "0\n"
 
     eventually(is_empty)
 

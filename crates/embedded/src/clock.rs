@@ -7,9 +7,13 @@
 //! - If the file system has not jumped, this process alone is wrong, and is outvoted.
 //! - Otherwise the clock may have been put right, so batches get the new time. But the jump adds nothing to their
 //!   age until the clock has run steadily for a day. The same holds for the time that a machine was switched off.
+//!
+//! Where there is no note to go by, as after a restart, the kernel and the file system together outvote a process.
 
+use std::cell::LazyCell;
 use std::fs::{self, File};
 use std::io::Write;
+use std::iter::repeat_with;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -17,6 +21,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use skyweave_gateway::LARGEST_SKEW;
 use skyweave_ledger::{Time, Version};
 use skyweave_protocol::machine_time;
 use skyweave_store::fresh_id;
@@ -26,7 +31,7 @@ use crate::LEDGER_FILE;
 
 const FILE: &str = "clock";
 
-/// Clocks that are this near agree. Some file systems keep times only to a second or two.
+/// Clocks that are this near roughly agree. Some file systems keep times only to a second or two.
 const TOLERANCE: Duration = Duration::from_secs(2);
 
 /// A jump is believed once it has lasted for so long, which gives a person the time to notice it.
@@ -47,15 +52,29 @@ struct Reading {
 }
 
 impl Reading {
+    /// By this process's own clock.
     fn now() -> Self {
+        Self::of(machine_time)
+    }
+
+    /// By the kernel's, which nothing that is loaded into a process can change.
+    fn of_kernel() -> Self {
+        let since_1970 = || clock_gettime(ClockId::Realtime).try_into().unwrap_or_default();
+        Self::of(|| Time::default().plus(since_1970()))
+    }
+
+    fn of(clock: impl Fn() -> Time) -> Self {
         static BOOT: OnceLock<u128> = OnceLock::new();
         let boot = *BOOT.get_or_init(|| {
             let named = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
             let digits = named.trim().replace('-', "");
             u128::from_str_radix(&digits, 16).unwrap_or_else(|_| fresh_id().as_u128())
         });
-        let uptime = clock_gettime(UPTIME).try_into().unwrap_or_default();
-        Self { time: machine_time(), boot, uptime }
+        let read_uptime = || Duration::try_from(clock_gettime(UPTIME)).unwrap_or_default();
+        let read = || Self { boot, uptime: read_uptime(), time: clock() };
+        // A thread that is held up between the two would seem to have a wrong clock.
+        let is_prompt = |of: &Self| read_uptime().saturating_sub(of.uptime) <= LARGEST_SKEW / 10;
+        repeat_with(read).take(10).find(is_prompt).unwrap_or_else(read)
     }
 
     /// How long after this a `later` one was taken, unless the machine has restarted.
@@ -73,8 +92,18 @@ impl Reading {
     }
 }
 
+fn distance(one: Time, other: Time) -> Duration {
+    one.since(other).max(other.since(one))
+}
+
+/// Any two times that agree with a third are within [`LARGEST_SKEW`] of each other.
 fn agree(one: Time, other: Time) -> bool {
-    one.since(other).max(other.since(one)) <= TOLERANCE
+    distance(one, other) <= LARGEST_SKEW / 2
+}
+
+/// Whether the time of the `file_system` speaks for `other`, and against a process's `own`.
+fn sides_with(file_system: Time, other: Time, own: Time) -> bool {
+    distance(file_system, other) <= TOLERANCE.min(distance(file_system, own))
 }
 
 /// What the file has.
@@ -91,7 +120,7 @@ struct Notes {
 impl Notes {
     /// Those of a store that has none yet, where the file system says that it is `second_opinion`.
     fn first(steady: Reading, second_opinion: Option<Time>) -> Self {
-        let doubt = second_opinion.filter(|&other| !agree(other, steady.time));
+        let doubt = second_opinion.filter(|&other| distance(other, steady.time) > TOLERANCE);
         let unproven = doubt.map(|other| steady.time.since(other)).unwrap_or_default();
         Self { steady, unproven, first_seen: None }
     }
@@ -99,6 +128,11 @@ impl Notes {
     /// These, once the clock has jumped to `new`.
     fn after_jump(self, new: Reading) -> Self {
         let sure = match self.steady.expected_at(new) {
+            // A small correction does not begin the probation again.
+            Some(expected) if distance(expected, new.time) <= TOLERANCE => {
+                let time = new.time.minus(expected.since(self.steady.time));
+                return Self { steady: Reading { time, ..self.steady }, ..self };
+            }
             Some(expected) => expected.minus(self.unproven_at(new, PROBATION)),
             // A later start that has reached the noted time bears it out.
             None if self.steady.time <= new.time => self.steady.time,
@@ -151,34 +185,40 @@ impl Clock {
     }
 
     fn checked_reading(&self) -> (Reading, Notes) {
-        self.check(Reading::now(), || self.folder.as_deref().and_then(time_of_file_system))
+        let second_opinion = || self.folder.as_deref().and_then(time_of_file_system);
+        self.check(Reading::now(), Reading::of_kernel, second_opinion)
     }
 
     /// The `reading` with the time that is to be believed, and the notes that go with it.
     fn check(
         &self,
-        reading: Reading,
+        own: Reading,
+        of_kernel: impl Fn() -> Reading,
         second_opinion: impl Fn() -> Option<Time>,
     ) -> (Reading, Notes) {
         let (known, outvoted) = &mut *self.known.lock();
-        let is_outvoted = outvoted.is_some_and(|earlier| earlier.leads_to(reading));
-        if !is_outvoted && !known.is_some_and(|notes| notes.steady.leads_to(reading)) {
+        let is_outvoted = outvoted.is_some_and(|earlier| earlier.leads_to(own));
+        if !is_outvoted && !known.is_some_and(|notes| notes.steady.leads_to(own)) {
             // Another process may have noted this jump already.
             *known = self.read().or(*known);
         }
-        let notes = match known.map(|notes| (notes, notes.steady.expected_at(reading))) {
-            Some((notes, Some(time))) if agree(time, reading.time) => return (reading, notes),
-            Some((notes, Some(time)))
-                if is_outvoted || second_opinion().is_some_and(|other| agree(other, time)) =>
-            {
-                *outvoted = Some(reading);
-                return (Reading { time, ..reading }, notes);
+        let file_system = LazyCell::new(second_opinion);
+        let outvotes = |other| file_system.is_some_and(|time| sides_with(time, other, own.time));
+        match known.map(|notes| (notes, notes.steady.expected_at(own))) {
+            Some((notes, Some(time))) if agree(time, own.time) => return (own, notes),
+            Some((notes, Some(time))) if is_outvoted || outvotes(time) => {
+                *outvoted = Some(own);
+                return (Reading { time, ..own }, notes);
             }
-            Some((notes, _)) => notes.after_jump(reading),
-            None => Notes::first(reading, second_opinion()),
-        };
+            _ => {}
+        }
+        let kernels = of_kernel();
+        let is_alone_wrong = !own.leads_to(kernels) && outvotes(kernels.time);
+        let reading = if is_alone_wrong { kernels } else { own };
+        let notes = known
+            .map_or_else(|| Notes::first(reading, *file_system), |notes| notes.after_jump(reading));
         self.write(&notes);
-        (*known, *outvoted) = (Some(notes), None);
+        (*known, *outvoted) = (Some(notes), is_alone_wrong.then_some(own));
         (reading, notes)
     }
 
@@ -221,7 +261,8 @@ mod tests {
     fn open(folder: &Path, boot: u128, [uptime, own, file_system]: [u32; 3]) -> [Time; 2] {
         let reading = Reading { time: time(own), boot, uptime: HOUR * uptime };
         let clock = Clock::new(Some(folder.to_owned()));
-        let (reading, notes) = clock.check(reading, || Some(time(file_system)));
+        let of_kernel = || Reading { time: time(file_system), ..reading };
+        let (reading, notes) = clock.check(reading, of_kernel, || Some(time(file_system)));
         [reading.time, reading.time.minus(notes.unproven_at(reading, MONTH))]
     }
 
@@ -237,6 +278,11 @@ mod tests {
     #[test]
     fn a_process_whose_clock_alone_is_wrong_is_outvoted() {
         assert_hours(&[(1, [1, 9000, 1001], [1001, 1001]), (1, [2, 0, 1002], [1002, 1002])]);
+    }
+
+    #[test]
+    fn so_is_the_first_process_after_a_restart() {
+        assert_hours(&[(2, [0, 9000, 1001], [1001, 1000]), (3, [0, 0, 1002], [1002, 1001])]);
     }
 
     #[test]

@@ -21,8 +21,7 @@ use super::{LEDGER_FILE, SEGMENTS_FOLDER, unreadable};
 const HOME_FILE: &str = "segments/home";
 /// This shows that a home which is absent was deleted on purpose. Earlier releases made neither file.
 const CONSENT_FILE: &str = "segments/home.known";
-/// This shows that the store has not been changed since it was copied. It is empty unless the copy has been put
-/// back in its original's place, and then says when that was first seen.
+/// This shows that the store has not been changed since it was copied. It holds a [`Copied`].
 const COPY_FILE: &str = "segments/copied";
 const PARTS: [&str; 2] = [SEGMENTS_FOLDER, LEDGER_FILE];
 
@@ -43,6 +42,28 @@ struct Home {
     /// The [`lasting_name`] of the folder that holds each of the [`PARTS`].
     folders: [Vec<u8>; 2],
     path: PathBuf,
+}
+
+/// What a copy knows of its original. It is handed on to any copy of the copy.
+#[derive(Clone, PartialEq)]
+struct Copied {
+    /// When the copy was first seen in its original's place.
+    put_back: Option<Time>,
+    original: PathBuf,
+}
+
+impl Copied {
+    fn noted_in(folder: &Path) -> Option<Self> {
+        let bytes = std::fs::read(folder.join(COPY_FILE)).ok()?;
+        let mut lines = bytes.splitn(2, |byte| *byte == b'\n');
+        let put_back = str::from_utf8(lines.next()?).ok().and_then(|time| time.parse().ok());
+        Some(Self { put_back, original: OsStr::from_bytes(lines.next()?).into() })
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let put_back = self.put_back.map(|time| time.to_string()).unwrap_or_default();
+        [put_back.as_bytes(), self.original.as_os_str().as_bytes()].join(&b'\n')
+    }
 }
 
 impl Home {
@@ -70,17 +91,22 @@ impl Home {
     fn remember(&self) {
         let known = Self::remembered_in(&self.path).ok().flatten();
         let is_known = known.as_ref() == Some(self);
-        let is_new_copy = self.looks_copied() && !self.path.join(COPY_FILE).exists();
-        let is_put_back = known.is_some_and(|home| home.path == self.path);
-        let put_back = if is_put_back { machine_time().to_string() } else { String::new() };
+        let noted = Copied::noted_in(&self.path);
+        let mut copied = noted.clone().or_else(|| {
+            let original = known.map(|home| home.path).unwrap_or_default();
+            self.looks_copied().then_some(Copied { put_back: None, original })
+        });
+        if let Some(copy) = copied.as_mut().filter(|copy| copy.original == self.path) {
+            copy.put_back = copy.put_back.filter(|_| is_known).or_else(|| Some(machine_time()));
+        }
+        let news = copied.filter(|copy| Some(copy) != noted.as_ref()).map(|copy| copy.to_bytes());
         let [segments, ledger] = &self.folders;
         let bytes = [segments, ledger, self.path.as_os_str().as_bytes()].join(&b'\n');
         let ledger = self.path.join(LEDGER_FILE);
         let write =
             |name, bytes| replace(&self.path.join(name), &ledger, |file| file.write_all(bytes));
         let home = [(HOME_FILE, &bytes[..]), (CONSENT_FILE, &[])].into_iter().filter(|_| !is_known);
-        let mut files =
-            is_new_copy.then_some((COPY_FILE, put_back.as_bytes())).into_iter().chain(home);
+        let mut files = news.iter().map(|bytes| (COPY_FILE, &bytes[..])).chain(home);
         if let Err(cause) = files.try_for_each(|(name, bytes)| write(name, bytes)) {
             tracing::warn!(%cause, "cannot note where the store is");
         }
@@ -155,7 +181,7 @@ pub(super) fn is_copy(folder: &Path) -> bool {
 
 /// When such a copy was first seen in its original's place, if that is where it is.
 pub(super) fn put_back_at(folder: &Path) -> Option<Time> {
-    std::fs::read_to_string(folder.join(COPY_FILE)).ok()?.parse().ok()
+    Copied::noted_in(folder)?.put_back
 }
 
 /// Notes that it has been changed. If this fails, it only leaps once more.

@@ -34,4 +34,4 @@ pub use service::{
 pub use settings::{DirectRoute, Settings, Upkeep};
 pub use upkeep::Keeper;
 pub use view::coarse::Matched;
-pub use view::{Opening, Surroundings, digests_at};
+pub use view::{LARGEST_SKEW, Opening, Surroundings, digests_at};

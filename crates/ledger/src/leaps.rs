@@ -58,6 +58,11 @@ impl Leaps {
         self.0.values().copied().max().unwrap_or_default()
     }
 
+    /// How many were made from a later version than `version`.
+    pub(crate) fn count_after(&self, version: Version) -> usize {
+        self.0.keys().filter(|&&from| from > version).count()
+    }
+
     /// The place of `version` among all that the store has made, which is its number less those leapt over.
     pub fn place_of(&self, version: Version) -> u64 {
         let leapt =

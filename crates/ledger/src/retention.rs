@@ -10,7 +10,7 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 
-use crate::{Catalog, Catalogs, Leaps, Level, OwnerId, PackedMap, Record, Version};
+use crate::{Catalog, Catalogs, Level, OwnerId, PackedMap, Record, State, Time, Version};
 
 /// For how long a catalog keeps its batches, and which of them that has retracted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -155,6 +155,17 @@ impl Retention {
     }
 }
 
+impl State {
+    /// When `catalog` was restored from a back-up, unless it has had a batch or been given a retention since.
+    /// A copy leaps as a restored store does, but that does not count.
+    pub fn unused_since_restore(&self, catalog: &Catalog) -> Option<Time> {
+        let restored = self.restored_from?.version;
+        let Catalogs { timeline, leaps, .. } = &self.catalogs;
+        let is_unused = catalog.totals().last.max(catalog.retention.changed) <= restored;
+        timeline.time_of_leap(leaps.count_after(restored)).filter(|_| is_unused)
+    }
+}
+
 impl Catalog {
     /// The first version without `batch`, if that has been retracted in any way.
     pub fn retraction_of(&self, batch: Version) -> Option<Version> {
@@ -171,11 +182,6 @@ impl Catalog {
     pub(crate) fn has_retracted_between(&self, then: Version, now: Version) -> bool {
         self.retracted_after(then).next().is_some_and(|(at, _)| at <= now)
             || self.retention.first_after(then).is_some_and(|lapse| lapse.at <= now)
-    }
-
-    /// Whether it has had a batch or been given a retention since the last restore, if there has been one.
-    pub fn is_used_since(&self, leaps: &Leaps) -> bool {
-        self.totals().last.max(self.retention.changed) > leaps.last_landing()
     }
 
     fn lapse(&mut self, aged: &Aged, at: Version, level: Level) {

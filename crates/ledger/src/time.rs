@@ -134,9 +134,9 @@ impl Timeline {
         self.others.get_prev(&time).or(first).map(|(_, version)| version)
     }
 
-    /// When the store was last restored, or went on from a copy.
-    pub fn last_restore(&self) -> Option<Time> {
-        self.lost.last().map(|lost| lost.end)
+    /// When the store made the leap that was followed by so many `later` ones.
+    pub(crate) fn time_of_leap(&self, later: usize) -> Option<Time> {
+        self.lost.iter().nth_back(later).map(|lost| lost.end)
     }
 
     /// The stretch of times around `time` of which a restore has lost the versions, if there is one.

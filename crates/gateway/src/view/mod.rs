@@ -37,7 +37,7 @@ use tokio::time::Instant;
 pub use self::eras::Opening;
 use self::keys::Keys;
 use self::roster::Roster;
-pub use self::roster::Surroundings;
+pub use self::roster::{LARGEST_SKEW, Surroundings};
 use crate::Settings;
 
 /// No more segments than this wait in memory, however slow the caller is.

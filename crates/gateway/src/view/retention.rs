@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use skyweave_error::Result;
-use skyweave_ledger::{Aged, Catalog, Catalogs, Entry, Record, State, Time};
+use skyweave_ledger::{Aged, Catalog, Entry, Record, State, Time};
 use tokio::time::Instant;
 
 use super::View;
@@ -63,7 +63,7 @@ impl View {
         }
         loop {
             let state = self.roster.ledger.known();
-            let Catalogs { timeline, leaps, .. } = &state.catalogs;
+            let timeline = &state.catalogs.timeline;
             let span = catalog.retention.span;
             let is_same =
                 |other: &&Catalog| (other.id(), other.retention.span) == (catalog.id(), span);
@@ -74,7 +74,7 @@ impl View {
             };
             let is_old = |record: &Record| was_old(record, now);
             // Whoever restores batches that are too old already may have come for just those.
-            let restored = timeline.last_restore().filter(|_| !catalog.is_used_since(leaps));
+            let restored = state.unused_since_restore(catalog);
             let is_due = |record: &Record| {
                 is_old(record) && !restored.is_some_and(|then| was_old(record, then))
             };
@@ -95,11 +95,15 @@ impl View {
     }
 
     /// Whether an embedded store's clock has jumped past what is `sure`, and no version has such a time yet.
-    /// A retraction would be given one, and so a mere reader could put all later batches in the future.
-    fn would_be_first_to_use_a_doubtful_time(&self, sure: Time) -> bool {
-        let has_jumped = |now: Time| now.since(sure) > BETWEEN_LOOKS_IF_EMBEDDED;
-        self.roster.surroundings().is_some_and(|store| has_jumped(store.now()))
-            && self.roster.ledger.look_at(|state| state.catalogs.timeline.latest() <= sure)
+    /// An entry would be given one, and so a mere reader could put all later batches in the future.
+    ///
+    /// Every restart is such a jump, so some machines are never free of one. A jump is therefore accepted if
+    /// the store has surely been idle for at least as long.
+    pub(super) fn would_be_first_to_use_a_doubtful_time(&self, sure: Time) -> bool {
+        let latest = self.roster.ledger.look_at(|state| state.catalogs.timeline.latest());
+        let accepted = sure.since(latest).max(BETWEEN_LOOKS_IF_EMBEDDED);
+        latest <= sure
+            && self.roster.surroundings().is_some_and(|store| store.now().since(sure) > accepted)
     }
 
     async fn oldest_left(

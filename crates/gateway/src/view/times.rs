@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Catalog, Entry, Record, State, Time, Version};
+use skyweave_ledger::{Catalog, Entry, Level, Record, State, Time, Version};
 use tokio::time::sleep;
 
 use super::View;
+use crate::LARGEST_SKEW;
 
 /// A caller's clock may be a little ahead, so a time that is this near is waited for.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
@@ -147,7 +148,19 @@ impl View {
                 Err(unsure())
             };
         };
-        // A read must not change an embedded store, so it waits for the commits that are under way instead.
+        // Release 0.6 may be writing too. It does not show its commits, so only an entry can hold them back.
+        let is_open_to_0_6 =
+            state.level < Level::SECOND && state.catalogs.timeline.began().is_some();
+        if is_open_to_0_6
+            && !store.is_copy()
+            && !self.would_be_first_to_use_a_doubtful_time(store.surely_past(Duration::MAX))
+        {
+            // A store that cannot be written to must still be read.
+            let _ = self.roster.record(&Entry::Tick).await;
+        }
+        // Otherwise a read must not change an embedded store. It waits until every user's clock has passed the
+        // time, and then for the commits that are under way.
+        sleep(LARGEST_SKEW.saturating_sub(store.now().since(time))).await;
         loop {
             let is_over =
                 !store.is_anybody_committing() || store.now().since(time) > LONGEST_COMMIT;

@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep};
 
 use self::clock::Clock;
 pub(crate) use self::rounds::{NODES_PER_ROUND, ROUND};
-pub use self::stamping::Surroundings;
+pub use self::stamping::{LARGEST_SKEW, Surroundings};
 use super::inventory::Inventory;
 use super::leases::{Lease, Leases};
 use super::listing::Listings;

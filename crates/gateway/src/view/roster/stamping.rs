@@ -10,6 +10,9 @@ use skyweave_store::fresh_id;
 use super::Roster;
 use super::clock::Reading;
 
+/// How far apart the times may be that two users of one embedded store go by.
+pub const LARGEST_SKEW: Duration = Duration::from_millis(20);
+
 /// What an embedded store knows from its machine and its folder, where a cluster would ask its nodes.
 pub trait Surroundings: Send + Sync {
     /// What time it is.
@@ -101,7 +104,7 @@ impl Roster {
             }
             return Ok((stamp, None));
         };
-        if !entry.may_make_a_version() {
+        if !(entry.may_make_a_version() || matches!(entry, Entry::Tick)) {
             return Ok((None, None));
         }
         store.show_commit(true);
