@@ -71,7 +71,7 @@ const DEGREES: &str = "deg degs degree degrees dms dd ddd ddmmss dddmmss";
 const YEARS: &str = "yr year a annum";
 const OTHER_TIMES: &str = "cy cent cen century ha d day s sec";
 const RA: &str = "ra raj2000 ascension alpha position positions coordinate coordinates coords";
-const DEC: &str = "dec de declination";
+const DEC: &str = "dec de decl declination";
 
 /// The equinoxes of older catalogs. Other years, such as 1991 or 2016, are epochs.
 pub(crate) const OLD_EQUINOXES: [&str; 5] = ["1855", "1875", "1900", "1950", "1975"];
@@ -89,6 +89,9 @@ const BEFORE_A_YEAR: &str =
 /// What may follow "galactic" where it is no adjective of something else, such as clusters.
 const AFTER_A_FRAME: &str = "l b lon long longitude longitudes lat latitude latitudes position \
     positions in not and or rather with for deg degrees j2000";
+
+/// What "galactic" or "ecliptic" is an adjective of, even in a line about a frame.
+const NO_FRAMES: &str = "extinction reddening absorption dust foreground plane bulge halo disk";
 
 pub(crate) fn is_in(list: &str, word: &str) -> bool {
     list.split(' ').any(|listed| listed == word)
@@ -159,10 +162,9 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
         // It is one in "coordinates are galactic" and "galactic reference frame", but not in "Galactic novae".
         let is_a_frame = || {
             let is_stop = |it: &&str| *it == "," || *it == "/";
-            let earlier = Vec::from_iter(words[..at].iter().filter(|it| !is_stop(it)));
             rest.first().is_none_or(|it| is_stop(it) || is_in(AFTER_A_FRAME, it))
                 || rest.iter().take(2).take_while(|it| !is_stop(it)).any(|it| is_in(FRAMES, it))
-                || matches!(earlier[..], [.., key, &("is" | "are")] | [key] if is_in(FRAMES, key))
+                || is_of_frames && !is_in("of for", last) && !is_in(NO_FRAMES, rest[0])
         };
         let is_amount = last.starts_with(|first: char| first.is_ascii_digit()) && last != "2000";
         degrees += usize::from(is_in(DEGREES, word) && !is_amount);
@@ -181,11 +183,16 @@ pub(crate) fn topics_in(line: &str) -> Vec<Topic> {
                     && it.ends_with(char::is_lowercase)
             };
             let is_ours = [RA, FRAMES, DEC, HOURS, DEGREES].iter().any(|list| is_in(list, before))
+                || is_in("eq eqx equi mean", before)
                 || before.ends_with("epoch");
+            // A capital alone makes no author, as in "Positions Precessed 1950".
+            let is_source =
+                words[..at].windows(2).any(|it| is_in("from by see", it[0]) && it[1] == before);
             is_named
                 && !is_ours
                 && !rest.starts_with(&["0"])
-                && (before == "al" || line.split(|it: char| !it.is_alphabetic()).any(is_author))
+                && (before == "al"
+                    || is_source && line.split(|it: char| !it.is_alphabetic()).any(is_author))
         };
         let is_an_equinox = is_in("1900 1950", word) && stands_out
             || is_of_positions && !is_date && OLD_EQUINOXES.contains(&word) && !is_cited();
