@@ -2,7 +2,7 @@
 
 **The problem.** [A constant has its column's precision](0711-a-constant-has-its-columns-precision.md), but a column of doubles can hold 32-bit values. That happens when [a catalog takes both sizes](bugs/widened_column_drops_the_star_at_the_cut.md), and when [a statement names a choice](bugs/named_choice_loses_its_columns_precision.md) such as `coalesce(mag, 99.0)`.
 
-**The rule.** Such a column has the mark `narrow_floats`, which travels as its unit does. There `mag >= 17.3` also holds for exactly the double that a 32-bit 17.3 becomes, and `mag < 17.3` does not. Every other value is compared as it is.
+**The rule.** Such a column has the mark `narrow_floats`, which travels as its unit does. There `mag >= 17.3` also holds for exactly the double that a 32-bit 17.3 becomes, and `mag < 17.3` does not. Every other value is compared as it is, and so is [a constant that 32 bits cannot spell](bugs/one_narrow_batch_blurs_cuts_on_real_doubles.md).
 
 | option | why not |
 |---|---|

@@ -216,6 +216,16 @@ def test_a_column_that_took_both_sizes_of_float_keeps_each_star_at_the_cut(sky, 
         assert ids(sky.sql(f"SELECT id FROM {name} WHERE {cut.replace('x', 'fit.x')}")) == both, cut
 
 
+def test_a_batch_of_32_bit_floats_does_not_blur_cuts_on_real_doubles(sky, name):
+    rows = {"id": [1, 2, 3], "ra": [1.0] * 3, "dec": [1.0] * 3}
+    sky.ingest(name, rows | {"t": [60000.0, 60000.5, 2460000.25]})
+    narrow = {"id": [4], "ra": [1.0], "dec": [1.0], "t": pa.array([5.0], pa.float32())}
+    sky.ingest(name, narrow, evolve=True)
+    cuts = {"t >= 60000.001": [2, 3], "t > 60000.499": [2, 3], "t < 60000.001": [1, 4]}
+    cuts |= {"t > 2460000.2": [3], "t >= 2460000.3": []}
+    assert {cut: ids(sky.search(name, where=cut)) for cut in cuts} == cuts
+
+
 def test_a_union_keeps_the_hour_of_a_text_beside_dates(sky, stars):
     text = f"SELECT date FROM {stars} WHERE id = 1 UNION SELECT '2025-06-01 12:00:00'"
     assert ids(sky.sql(text), "date") == [datetime(2025, 6, 1), NOON]

@@ -55,6 +55,16 @@ pub fn keep_precision(value: &mut Expr, schema: &DFSchema) -> Result<()> {
     Ok(())
 }
 
+/// The double that a 32-bit float becomes, if that float is written as `constant`. There is none if that
+/// double is a short number itself, such as 2460000.25, which a real double may well be.
+fn narrow_twin(constant: f64) -> Option<f64> {
+    let narrow = constant as f32;
+    let twin = f64::from(narrow);
+    let is_short = format!("{twin:.8e}").parse() == Ok(twin);
+    let is_written_so = format!("{narrow:e}").parse() == Ok(constant);
+    (narrow.is_normal() && twin != constant && is_written_so && !is_short).then_some(twin)
+}
+
 /// Settles an `operation` so that, if it compares a marked value with constants, their 32-bit forms get
 /// the same verdict as they do. The first comparison stays as it is, for it can rule out whole blocks.
 pub(crate) fn settle_in_both_sizes(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -62,9 +72,9 @@ pub(crate) fn settle_in_both_sizes(mut operation: Expr, schema: &DFSchema) -> Re
     let twin_of = |value: &Expr, constant: &Expr| {
         let quoted = || constant_text(constant)?.trim().parse().ok();
         let wide = untyped_constant(constant).as_ref().and_then(double).or_else(quoted)?;
-        let narrow = Some(wide as f32).filter(|it| it.is_normal() && f64::from(*it) != wide)?;
+        let twin = narrow_twin(wide)?;
         let is_double = || value.get_type(schema).is_ok_and(|of| of == DataType::Float64);
-        (is_marked(value, schema) && is_double()).then(|| lit(f64::from(narrow)))
+        (is_marked(value, schema) && is_double()).then(|| lit(twin))
     };
     match &mut operation {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_comparison(*op) => {
