@@ -144,11 +144,14 @@ def test_a_radius_is_in_the_unit_that_ends_its_name_or_that_is_stated(sky, name)
         assert sorted(receipt.matches[name]["left_id"].to_pylist()) == [1, 2]
 
 
-def test_a_later_batch_brings_its_doubt_to_the_catalog(sky, name):
+def test_a_later_batch_brings_its_doubt_to_a_catalogs_radii_only_if_asked(sky, name):
     sky.ingest(name, row(size=6.0))
     assert as_radius(sky, name, "size") == [1, 2]
     later = Table(row(size=0.1), meta={"comments": ["sizes in arcmin"]})
-    version = sky.ingest(name, later, key="later").version
+    with pytest.raises(InvalidInput, match="evolve=True"):
+        sky.ingest(name, later, key="later")
+    assert as_radius(sky, name, "size") == [1, 2]
+    version = sky.ingest(name, later, key="later", evolve=True).version
     assert sky.ingest(name, later, key="later").version == version
     with pytest.raises(InvalidInput, match=r"in radius, such as .*'size:arcmin'"):
         as_radius(sky, name, "size")
@@ -218,6 +221,25 @@ def test_rubins_names_need_a_unit_unless_their_values_are_too_large_for_degrees(
         as_error(store, store.sql('SELECT *, "raErr" AS e FROM t', tables={"t": alerts}), "e")
     assert as_error(store, alerts, ("raErr:deg", "decErr:deg")) == [1, 2]
     assert as_error(store, row(raErr=2.0, decErr=2.0), names) == [1, 2]
+
+
+def test_errors_that_were_accepted_as_arcseconds_are_not_stored_in_doubt(store):
+    store.ingest(catalog := fresh(), row(raErr=2.0, decErr=2.0), error=("raErr", "decErr"))
+    pairs = store.match(STARS, catalog, 200, where='sep_arcsec < 3 * right."raErr"')
+    assert partners(pairs, "left_id") == [1, 2]
+
+
+def test_a_doubt_about_the_frame_is_not_stored_on_the_errors_of_a_position(store, tmp_path):
+    table = Table(row(ra_err=0.1, dec_err=0.1), meta={"comments": ["converted from B1950"]})
+    store.ingest(catalog := fresh(), table, frame="icrs")
+    mean = "sum(ra / ra_err) / sum(1 / ra_err) AS ra, sum(dec / dec_err) / sum(1 / dec_err) AS dec"
+    assert partners(store.match(store.sql(f"SELECT {mean} FROM {catalog}"), STARS, 1)) == [1]
+
+
+@pytest.mark.parametrize("name", ["H", "rad", "[Fe/H]"])
+def test_a_name_before_the_position_in_a_comment_is_not_taken_for_a_unit(store, tmp_path, name):
+    (path := tmp_path / "a.txt").write_text(f"# id J {name} ra dec\n1 9.1 9.5 30.0 0.0\n")
+    assert partners(store.match(path, STARS, 1)) == [1]
 
 
 def test_gaias_errors_stay_in_doubt_without_gaias_other_columns(store):

@@ -53,6 +53,11 @@ pub fn without_side(name: &str) -> (&str, &str) {
     )
 }
 
+/// Whether a word of this name shows an error, as in `ra_err` and `e_RA`.
+pub(crate) fn names_an_error(name: &str) -> bool {
+    words_in(name).iter().any(|word| is_in("e err error sig sigma unc uncertainty", word))
+}
+
 /// Whether a word of this name is that of RA or declination.
 pub(crate) fn names_an_axis(name: &str) -> bool {
     words_in(name).iter().any(|word| is_in("ra alpha ascension dec de decl declination", word))

@@ -12,12 +12,13 @@ use crate::evolve::{
 };
 use crate::ids::{is_row_number, row_number_name};
 use crate::mixtures::{SETTLED_TYPE, unmarked};
+use crate::motion_units::check_radii_stay_usable;
 use crate::names::Role;
 use crate::stated::SEXAGESIMAL_IN;
 use crate::types::{id_type, stored_type};
 use crate::units::{is_degrees, joined_position, stored_metadata, unit_of};
 use crate::{
-    ColumnNames, MAY_BE_IN, OTHER_EPOCH, check_heading, columns_by_name, epoch_of_file,
+    ColumnNames, Declared, MAY_BE_IN, OTHER_EPOCH, check_heading, columns_by_name, epoch_of_file,
     with_doubt_of_survey,
 };
 
@@ -55,7 +56,16 @@ pub(crate) fn new_layout(
     }
     for (column, field) in fields.iter_mut().enumerate() {
         let stored = column_type(field, column == id, column == ra || column == dec)?;
-        let mut metadata = stored_metadata(&with_doubt_of_survey(field, given));
+        // A column that is named as an error is judged as its rows arrive.
+        let is_judged = names
+            .motion
+            .0
+            .values()
+            .any(|it| matches!(it, Declared::Column(name) if name == field.name()));
+        let mut metadata = match is_judged {
+            true => stored_metadata(field),
+            false => stored_metadata(&with_doubt_of_survey(field, given)),
+        };
         if [id, ra, dec].contains(&column) {
             metadata.remove(MAY_BE_IN);
         } else if let Some(year) =
@@ -153,6 +163,9 @@ pub(crate) fn fitted_layout(
                 return Err(other_type(ours, theirs, may_evolve));
             }
             None => refusals[column] = Some(other_type(ours, theirs, may_evolve)),
+        }
+        if !(may_evolve || is_fixed || ours.is_empty()) {
+            check_radii_stay_usable(ours.field, &fields[column])?;
         }
         if field.data_type().is_string() && is_settled {
             fields[column] = unmarked(&fields[column]);

@@ -151,6 +151,25 @@ pub fn other_units(quantity: Quantity, field: &Field) -> Vec<Topic> {
     doubts.map(|(topic, _)| topic).collect()
 }
 
+/// Refuses a batch that would put a catalog's `known` radii in doubt, for every visit that is matched by
+/// them would then be refused.
+pub(crate) fn check_radii_stay_usable(known: &Field, joined: &Field) -> Result<()> {
+    let (name, doubts) = (known.name(), |field| other_units(Quantity::Error, field));
+    let is_radius = |word: &String| is_in("radius radii rad size diameter", word);
+    if known == joined || unit_of(joined).is_some() || !words_in(name).iter().any(is_radius) {
+        return Ok(());
+    }
+    let Some(doubt) = doubts(joined).pop().filter(|_| doubts(known).is_empty()) else {
+        return Ok(());
+    };
+    Err(invalid!(
+        "column '{name}' has no unit, and a comment or its source speaks of {}, but the catalog's is read as \
+         arcseconds; if it is in those too, declare that or remove the comment. Or pass evolve=True \
+         (or --evolve), after which a match by it must name its unit, as in '{name}:arcsec'",
+        doubt.name()
+    ))
+}
+
 /// The survey whose errors have this column's name and are not in arcseconds, with their unit.
 pub(crate) fn survey_of(field: &Field, table: &Schema) -> Option<(&'static str, &'static str)> {
     let plain = |field: &Field| without_side(field.name()).1.to_lowercase();

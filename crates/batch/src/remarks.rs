@@ -13,7 +13,7 @@ use arrow::datatypes::Field;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::frames::{STATED_FRAME, check_frame, implied_frame, labelled_frame, says_icrs};
-use crate::labels::names_an_axis;
+use crate::labels::{names_an_axis, names_an_error};
 use crate::stated::PositionUnit;
 use crate::topics::{Topic, names_beside_degrees, topics_in};
 use crate::units::{degrees_per_unit, is_degrees, unit_of};
@@ -190,7 +190,7 @@ pub(crate) fn lasting_marks(given: &Field) -> impl Iterator<Item = Topic> {
     Remarks::marked_on(given).topics.into_iter().filter(|&topic| match topic {
         _ if topic.is_unit() && unit_of(given).is_some() => false,
         _ if topic.is_of_measures() || topic == Topic::Motions => may_be_a_measure(given),
-        _ => names_an_axis(given.name()),
+        _ => names_an_axis(given.name()) && !names_an_error(given.name()),
     })
 }
 

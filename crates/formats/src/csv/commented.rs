@@ -64,7 +64,11 @@ impl Commented {
         // A label or a unit stands over no field, and would shift the position that follows it.
         let position = position_among(&names);
         let leading = &names[..position.map_or(names.len(), |[ra, dec]| ra.max(dec))];
-        if !leading.iter().all(|word| may_be_a_name(word))
+        let first_half = position.map_or(0, |[ra, dec]| ra.min(dec));
+        let is_name = |(at, word): (usize, &Cow<str>)| {
+            may_be_a_name(word) || at < first_half && is_in_use_as_a_name(word)
+        };
+        if !leading.iter().enumerate().all(is_name)
             || position.is_some_and(|position| is_among_parts(position, &row))
         {
             return None;
@@ -108,6 +112,11 @@ fn may_be_a_name(word: &str) -> bool {
     let starts_well =
         word.chars().next().is_none_or(|first| first.is_alphanumeric() || first == '_');
     starts_well && !word.ends_with([':', '=']) && !is_number(word) && !is_note
+}
+
+/// Whether a `word` that looks like a unit is also a usual name: the H band, a radius or an abundance.
+fn is_in_use_as_a_name(word: &str) -> bool {
+    matches!(word, "H" | "HR" | "rad" | "Rad") || word.ends_with("/H]") || word.ends_with("/Fe]")
 }
 
 /// Whether both halves of a `position` fall among fields of a `row` such as `12 30 48.0 -10 30 36`.
