@@ -182,3 +182,18 @@ def test_new_secrets_can_be_read_by_whoever_could_read_the_old(tmp_path):
         secrets_step(step, secrets)
         assert {(of.stat().st_uid, of.stat().st_gid) for of in secrets.rglob("*")} == {owner}
         assert {of.stat().st_mode & 0o777 for of in (secrets / "gateway").iterdir()} == {0o640}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a file of a foreign group")
+def test_an_owner_who_cannot_choose_their_group_can_still_replace_the_secrets(tmp_path):
+    admin_token(secrets := tmp_path / "secrets")
+    for path in secrets.rglob("*"):
+        os.chown(path, -1, 65534)
+    for step in "rotate", "retire":
+        line = ["setpriv", "--bounding-set=-chown", BINARY, "secrets", step, secrets]
+        subprocess.run(line, check=True)
+
+
+def test_a_with_table_may_be_called_like_one_in_another_space(served, user):
+    statement = 'WITH "other~t" AS (SELECT 1 AS n) SELECT * FROM "other~t"'
+    assert served.connect(served.token(user)).sql(statement).to_arrow().num_rows == 1

@@ -78,11 +78,13 @@ fn write_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
     // Whoever could read the old file must be able to read the new, or a server would keep its old secrets.
     let replaced = fs::metadata(path).ok();
-    let (model, made) = (replaced.clone().map_or_else(|| folder.metadata(), Ok)?, file.metadata()?);
-    if model.uid() != made.uid() || (replaced.is_some() && model.gid() != made.gid()) {
-        fchown(&file, Some(model.uid()), Some(model.gid()))?;
+    let model = replaced.clone().map_or_else(|| folder.metadata(), Ok)?;
+    // Only root can give a file away, and others can choose only among their own groups.
+    let (owner, group) = (Some(model.uid()), Some(model.gid()));
+    let has_group = fchown(&file, owner, group).or_else(|_| fchown(&file, None, group)).is_ok();
+    if let Some(old) = replaced.filter(|_| has_group) {
+        file.set_permissions(old.permissions())?;
     }
-    replaced.iter().try_for_each(|old| file.set_permissions(old.permissions()))?;
     file.write_all(bytes)?;
     file.sync_all()?;
     fs::rename(draft, path)?;

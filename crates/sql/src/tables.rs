@@ -122,8 +122,9 @@ impl<'a> Tables<'a> {
                 match self.context.uploads.iter().find(|upload| upload.name == name) {
                     Some(upload) => Ok(Arc::new(UploadTable(upload.clone()))),
                     None => {
+                        let scan = Scan::of_catalog(self.context, &name).map_err(carry)?;
                         self.context.cluster.note_sources(&[&name]);
-                        Ok(Arc::new(Scan::of_catalog(self.context, &name).map_err(carry)?))
+                        Ok(Arc::new(scan))
                     }
                 }
             }
