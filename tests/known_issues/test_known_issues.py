@@ -25,6 +25,8 @@ BUGS = sorted(
 HEAVY = {
     "batches_in_a_crowd_each_scan_all_radii",
     "checked_copy_that_is_put_back_answers_lost_times",
+    "column_that_06_widened_still_drops_its_floats",
+    "copy_from_before_the_upgrade_reuses_versions_and_ids",
     "correction_that_fits_the_quota_is_denied",
     "each_corrected_galaxy_costs_a_scan_of_all_radii",
     "every_batch_pays_for_every_table",
@@ -35,6 +37,7 @@ HEAVY = {
     "flush_of_wide_scattered_batches_fills_a_node",
     "followers_of_large_upserts_fill_a_gateway",
     "half_upgraded_cluster_answers_by_two_rules",
+    "healed_cluster_that_lost_half_its_racks_refuses_batches",
     "merge_of_wide_objects_fills_a_gateway",
     "merges_turn_a_light_curve_into_a_scan",
     "mirror_answers_a_time_that_it_does_not_have",
