@@ -379,6 +379,7 @@
 - 1093 [The fourth timing](1093-the-fourth-timing.md)
 - 1094 [A newcomer's trial](1094-a-newcomers-trial.md)
 - 1100 [Keeping the visit](1100-keeping-the-visit.md)
+- 1101 [The tests that changed for release 0.7](1101-the-tests-that-changed-in-0-7.md)
 - 1110 [What sees a hidden row](1110-what-sees-a-hidden-row.md)
 - 1120 [Each rack has one vote on the time](1120-each-rack-has-one-vote-on-the-time.md)
 - 1121 [An embedded store checks its clock](1121-an-embedded-store-checks-its-clock.md)
@@ -388,6 +389,8 @@
 - 1140 [What is known of a column travels with it](1140-what-is-known-of-a-column-travels.md)
 - 1150 [A sketch of each file](1150-a-sketch-of-each-file.md)
 - 1151 [Doubles that had 32 bits](1151-doubles-that-had-32-bits.md)
+- 1160 [One queue for changes of objects and of rows](1160-one-queue-for-objects-and-rows.md)
+- 1170 [Keeping room to free room](1170-room-to-free-room.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -8,8 +8,44 @@ break the fix. A fix without one has been checked only by its author and its tes
 
 ## Open, with a test that is expected to fail
 
+- [Batches in a crowd each scan all radii](batches_in_a_crowd_each_scan_all_radii.md)
+- [Checked copy that is put back answers lost times](checked_copy_that_is_put_back_answers_lost_times.md)
+- [Column that 0.6 widened still drops its floats](column_that_06_widened_still_drops_its_floats.md)
+- [Copy from before the upgrade reuses versions and ids](copy_from_before_the_upgrade_reuses_versions_and_ids.md)
+- [Correction that fits the quota is denied](correction_that_fits_the_quota_is_denied.md)
+- [Each corrected galaxy costs a scan of all radii](each_corrected_galaxy_costs_a_scan_of_all_radii.md)
+- [Every batch pays for every table](every_batch_pays_for_every_table.md)
+- [First opener with a fast clock retracts fresh batches](first_opener_with_a_fast_clock_retracts_fresh_batches.md)
+- [First opener with a slow clock backdates its batch](first_opener_with_a_slow_clock_backdates_its_batch.md)
+- [First visit after a seed passes the quota](first_visit_after_a_seed_passes_the_quota.md)
+- [Flood with objects ends in doubt](flood_with_objects_ends_in_doubt.md)
+- [Flush of wide scattered batches fills a node](flush_of_wide_scattered_batches_fills_a_node.md)
+- [Followers of large upserts fill a gateway](followers_of_large_upserts_fill_a_gateway.md)
+- [Half upgraded cluster answers by two rules](half_upgraded_cluster_answers_by_two_rules.md)
+- [Healed cluster that lost half its racks refuses batches](healed_cluster_that_lost_half_its_racks_refuses_batches.md)
+- [Merge of wide objects fills a gateway](merge_of_wide_objects_fills_a_gateway.md)
+- [Merges turn a light curve into a scan](merges_turn_a_light_curve_into_a_scan.md)
+- [Mirror answers a time that it does not have](mirror_answers_a_time_that_it_does_not_have.md)
+- [Moved store never retracts a quiet catalog](moved_store_never_retracts_a_quiet_catalog.md)
+- [Moved survey gives a withdrawn id to another star](moved_survey_gives_a_withdrawn_id_to_another_star.md)
+- [No critical alarm while a cold start waits](no_critical_alarm_while_a_cold_start_waits.md)
+- [Object that is brought back has no tallies](object_that_is_brought_back_has_no_tallies.md)
+- [Old clients backup forgets lost times](old_clients_backup_forgets_lost_times.md)
+- [Old gateway calls an upgraded ledger damaged](old_gateway_calls_an_upgraded_ledger_damaged.md)
+- [One foreign disk stops a local cluster](one_foreign_disk_stops_a_local_cluster.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
+- [Receipt of 0.6 has other pairs after the upgrade](receipt_of_06_has_other_pairs_after_the_upgrade.md)
+- [Restarts never confirm a retention](restarts_never_confirm_a_retention.md)
+- [Served store with a ruined ledger shows as healthy](served_store_with_a_ruined_ledger_shows_as_healthy.md)
+- [Submit waits for each table with a struct](submit_waits_for_each_table_with_a_struct.md)
+- [Threads that ingest keep a window of four](threads_that_ingest_keep_a_window_of_four.md)
+- [Time changes beside a writer of 0.6](time_changes_beside_a_writer_of_06.md)
+- [Time gives another version later](time_gives_another_version_later.md)
+- [Visit cannot be reprocessed after an artefact is withdrawn](visit_cannot_be_reprocessed_after_an_artefact_is_withdrawn.md)
+- [Visits matched by radius arcmin fail in an upgrade](visits_matched_by_radius_arcmin_fail_in_an_upgrade.md)
+- [Visits to wide objects fill a gateway](visits_to_wide_objects_fill_a_gateway.md)
+- [Withdrawing small rows escapes the quota](withdrawing_small_rows_escapes_the_quota.md)
 
 ## Checked independently
 
@@ -587,9 +623,12 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A batch for a linked copy ruined a store of an earlier release](batch_for_a_linked_copy_ruins_an_old_store.md)
 - [A batch spoiled the store's hard-linked snapshots](batch_spoils_a_hard_linked_snapshot.md)
 - [Booleans that an older astropy wrote became nulls](booleans_as_bytes_become_nulls.md)
+- [A bound number chose other rows than its value](bound_number_is_not_the_number_that_was_bound.md)
 - [A broker's fault at a rebalance kills the consumer](broker_fault_at_rebalance_kills_consumer.md)
+- [A burst of small upserts held a plain batch up, and timed out itself](burst_of_upserts_holds_up_other_batches.md)
 - [A burst of large visits was relayed through the gateways](burst_of_visits_is_relayed.md)
 - [A cancelled batch's matches go on beside those of its group](cancelled_match_goes_on_under_its_neighbours_name.md)
+- [One user's changing set of regions left another's receipts without their tables](changing_set_holds_up_other_users_receipts.md)
 - [A child can hang if it is forked just as the first store is opened](child_forked_as_the_first_store_opens_hangs.md)
 - [A nearest match could have gained rows beyond the nearest](chosen_neighbour_gains_farther_rows.md)
 - [An old disk counted as sound if 5727d02d had written its label](clone_replaced_before_the_upgrade_completes_a_quorum.md)
@@ -643,6 +682,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Expiry beside many retractions stopped all visits](expiry_beside_many_retractions_stops_all_visits.md)
 - [Every relation of DuckDB was refused after `SET explain_output='all'`](explain_output_refuses_relations.md)
 - [An export forgot the declared columns](export_forgets_the_declared_columns.md)
+- [An export that LSDB had worked on was refused](export_that_lsdb_has_worked_on_is_refused.md)
 - [An export's mark outlived a statement](exports_mark_outlives_a_statement.md)
 - [A mending that failed stopped the back-up that would have saved the store](failed_mending_stops_the_rescuing_back_up.md)
 - [A failed restore multiplied the next one's copies in margins](failed_restore_blows_up_the_next_ones_margins.md)
@@ -662,6 +702,8 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A follower was advised to skip a batch](follower_is_advised_to_skip_a_batch.md)
 - [A consumer was sent back to a version that it never had](follower_sent_back_to_a_version_it_never_had.md)
 - [A cold start never ended if its founder's disk failed](founders_disk_fails_and_the_cold_start_never_ends.md)
+- [A full cluster never got back the space of retracted rows](full_cluster_cannot_free_retracted_rows.md)
+- [A full cluster was not freed by retracting most of its batches](full_cluster_is_not_freed_by_retracting.md)
 - [A renamed store on a full disk could not make room](full_linked_store_cannot_drop.md)
 - [A full store was not freed by retracting its batches](full_store_is_not_freed_by_retracting.md)
 - [Galactic extinction refuses a table](galactic_extinction_refuses_a_table.md)
@@ -672,19 +714,26 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A file that had grown was stored again whole](grown_file_is_stored_twice.md)
 - [A sorted file was stored twice once it had more than doubled](grown_sorted_file_is_stored_twice.md)
 - [A match of two HATS catalogs in a region fetched every partition](hats_pair_in_region_reads_every_partition.md)
+- [A search of a HATS catalog was refused as being in hours](hats_search_is_refused_as_hours.md)
 - [`join` and `health` vouched for the old machine for five seconds](health_vouches_for_the_old_machine_for_five_seconds.md)
+- [A new object got an id that a history's first part had](history_in_parts_shares_an_object_id_with_a_new_star.md)
 - [Hours in capitals, or as a quotient, are missed](hours_in_capitals_or_as_a_quotient_are_missed.md)
 - [A hundred cones in one query were refused](hundred_cones_in_one_query_are_refused.md)
 - [A broker that hangs is taken for a wrong password](hung_broker_is_taken_for_wrong_password.md)
 - [An idle sender's bad batch was `OutcomeUnknown`](idle_senders_refusal_becomes_outcome_unknown.md)
 - [An idle server could not mend another process's entries](idle_server_cannot_mend_anothers_entries.md)
 - [An idle server took a retired token for its first calls](idle_server_takes_a_retired_token.md)
+- [An ingest in doubt beside a drop is not stored twice](ingest_in_doubt_beside_a_drop.md)
 - [Parquet files with INT96 times clashed as batches of one catalog](int96_files_of_one_writer_clash.md)
+- [An interrupted withdrawal shut hasty senders out](interrupted_withdrawal_shuts_out_hasty_senders.md)
 - [A junk schema number stops the consumer](junk_schema_number_stops_consumer.md)
 - [Smaller faults of Kafka's commands](kafka_leads_of_release_0_6.md)
 - [A file without a key was told that nothing was added, though it had committed](keyless_file_is_told_nothing_was_added.md)
 - [Killed processes left drafts in a store for good](killed_openings_leave_drafts.md)
 - [A killed `cluster up` left a process that `down` did not stop](killed_up_leaves_an_unknown_process.md)
+- [A large upsert never committed beside small ones](large_upsert_never_commits_beside_small_ones.md)
+- [A large withdrawal was kept out by small upserts](large_withdrawal_is_kept_out_by_small_upserts.md)
+- [A withdrawal of a million ids starved, and held small upserts up](large_withdrawal_starves_beside_small_upserts.md)
 - [An epoch that only a later batch declared moved nothing in its receipt](late_epoch_moves_nothing.md)
 - [A late attempt at a join undid a later drain](late_join_undoes_a_confirmed_drain.md)
 - [A later CSV lost the words of a column of text](later_csv_loses_words_of_a_text_column.md)
@@ -694,20 +743,24 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A line of both sums and means was read as a row](line_of_sums_and_means_becomes_a_star.md)
 - [A linked copy still ruined an original that had been renamed](linked_copy_still_ruins_a_renamed_store.md)
 - [A listing printed another user's control characters](listing_prints_another_users_control_characters.md)
+- [A load that release 0.5 began hid its objects' ids](load_across_the_upgrade_gives_one_id_to_two_stars.md)
 - [A load that began before epochs were declared was not checked for null epochs](load_is_not_checked_for_null_epochs.md)
 - [A local cluster whose nodes all had new disks never came up](local_cluster_with_new_disks_never_comes_up.md)
 - [The ledger's log was not folded for hours if garbage was kept long](log_is_not_folded_while_garbage_is_kept_long.md)
 - [The time of a lost batch gave other rows after a restore](lost_time_gives_other_rows_after_a_restore.md)
 - [A token that had lost a character was said to be revoked](mangled_token_is_said_to_be_revoked.md)
 - [The console's map by cell counted retracted rows](map_by_cell_counts_retracted_rows.md)
+- [A match with the files of a HATS margin lost its pairs](margin_files_match_nothing.md)
 - [What a batch was charged, what it counted for and what its retraction freed all differed](margins_of_small_batches_pass_the_quota.md)
 - [A column that was converted from hours was still refused in SQL](mark_of_hours_outlives_its_conversion.md)
 - [The masked elements of an array came back through pandas](masked_array_elements_come_back_through_pandas.md)
 - [A member that answered could become overdue](member_is_overdue_though_it_answers.md)
 - [A member's log grew for as long as nobody made a checkpoint](members_log_grows_while_nobody_folds.md)
 - [A mended ledger could never finish a checkpoint](mended_ledger_never_folds_again.md)
+- [A merge beside a seed froze the seed's new column](merge_beside_a_seed_freezes_its_new_column.md)
 - [A visit whose attempt took most of a turn was never stored](middling_visit_never_wins_its_turn.md)
 - [Millions of keys were tried, and nothing broke](millions_of_keys.md)
+- [The millionth merge ended merging for good](millionth_merge_ends_merging_for_good.md)
 - [A query by time spoilt a mirror's next refresh](mirror_is_refused_after_a_query_by_time.md)
 - [A mirror of a store of commit 5aa71dc could be refused when it was refreshed](mirror_of_an_old_store_refused.md)
 - [A mirror that was opened during its refresh was spoilt](mirror_opened_in_mid_refresh_is_spoilt.md)
@@ -720,11 +773,15 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A name or a remark does not stop a limit on a separation](names_and_remarks_do_not_stop_a_limit.md)
 - [A NaN was not missing under `power` or a cast to text](nan_is_not_missing_under_power_or_a_cast.md)
 - [A MOC with narrow ranges was read as a speck of sky](narrow_range_moc_is_misread.md)
+- [A match with no radius kept a gateway from answering anybody](nearest_in_a_coarse_catalog_wedges_the_gateway.md)
+- [A match for the nearest with no radius was slow after a few withdrawals](nearest_is_slow_after_a_few_withdrawals.md)
+- [A match with no radius counted rows that had been replaced](nearest_with_no_radius_counts_replaced_rows.md)
 - [The root of a negative variance paired a row with its neighbours only](negative_variance_loses_far_pairs.md)
 - [A new id repeats a distant seed](new_id_repeats_a_distant_seed.md)
 - [A cluster that had shrunk to fewer racks passed for healthy](new_racks_pass_the_five_rack_check.md)
 - [A new topic that is written in transactions loses its first alerts](new_topic_with_transactions_loses_alerts.md)
 - [A node whose disk failed its syncs exited when it was started](node_whose_syncs_fail_exits_at_its_start.md)
+- [A null was not found in a scaled FITS column](null_misses_a_scaled_fits_column.md)
 - [A column `object_id` of nulls crashes the publisher](null_object_column_crashes_publisher.md)
 - [Numbers that came after a file of nothing but `NA` sorted by their letters](numbers_after_a_night_of_na_sort_by_letters.md)
 - [A catalog has no `@objects` until one of its batches has a row](objects_are_missing_until_a_row_comes.md)
@@ -735,8 +792,10 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [The old machine of a moved node took its name back](old_copy_of_a_moved_node_takes_over.md)
 - [An old pack that had another's bytes was signed as sound](old_pack_with_anothers_bytes_is_signed.md)
 - [A receipt of release 0.5 had other pairs after the upgrade](old_receipt_has_other_pairs_after_the_upgrade.md)
+- [A receipt with a prior became unreadable after a merge](old_receipt_with_a_prior_becomes_unreadable.md)
 - [An embedded store could keep the rows of an old retraction for good](old_retractions_are_never_purged_from_a_store.md)
 - [A store of commit 5aa71dc took a diverged copy's ledger, and could delete its own batches](old_store_takes_a_copys_ledger.md)
+- [One changed row let a grown file in twice](one_changed_row_lets_a_grown_file_in_twice.md)
 - [One comma between semicolons refused a whole catalog](one_comma_refuses_a_whole_catalog.md)
 - [One failed request makes Kafka's consumer skip its backlog](one_failed_request_skips_the_backlog.md)
 - [One batch from a fast clock hid later batches from `at=`](one_fast_clock_hides_later_batches.md)
@@ -752,6 +811,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A join whose radius is a column gave no partial answer](partial_join_with_a_radius_from_a_column_is_refused.md)
 - [A partial match with no radius outlived its call](partial_match_with_no_radius_outlives_its_call.md)
 - [A partial result passed for a whole table](partial_result_passes_for_a_whole_table.md)
+- [Two partitions' names became one number](partition_names_become_one_number.md)
 - [The partitions of a result had other rows than it had given](partitions_of_a_result_have_other_rows.md)
 - [A consumer that is paused during a restore counts a detection twice](paused_consumer_counts_detection_twice.md)
 - [A consumer that is paused during a restore leaves alerts stored twice](paused_consumer_leaves_alerts_stored_twice.md)
@@ -763,9 +823,11 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A place whose newest back-up had no mark could take a diverged copy](place_with_no_mark_goes_by_names.md)
 - [A sky function took a table's RA of -999 for 81 degrees](placeholder_ra_in_a_sky_function.md)
 - [The point of an abbreviation hid a unit](point_of_an_abbreviation_hides_a_unit.md)
+- [A Polars series of 32-bit floats became doubles](polars_columns_in_a_dict_lose_their_type.md)
 - [A position is moved from another's epoch](position_is_moved_from_anothers_epoch.md)
 - [A prior misjudged a cluster over a rich field, and a field of a few rows](prior_misjudges_clusters_and_tiny_fields.md)
 - [A prior's density left out the partitions of a HATS catalog that were far from the region](prior_misses_far_hats_partitions.md)
+- [The publisher stalls at an expired batch](publisher_stalls_at_an_expired_batch.md)
 - [A query converted a store of release 0.5](query_converts_an_old_store.md)
 - [Two runs at once stored the middle of a file twice](racing_runs_store_the_middle_of_a_file_twice.md)
 - [A column of radii ignores the unit in its name](radius_column_ignores_the_unit_in_its_name.md)
@@ -785,6 +847,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Settings that are refused leave an empty store](refused_settings_leave_a_store.md)
 - [A forked worker's refused `submit` was never logged](refused_submit_in_a_forked_worker_is_silent.md)
 - [Two stars that were each seen twice passed for a small field](repeated_detections_pass_for_a_small_field.md)
+- [A repeated sort key hid the next one](repeated_sort_key_picks_the_wrong_row.md)
 - [`replaces` accepted the key of a withdrawal](replaces_accepts_a_withdrawals_key.md)
 - [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
 - [A rerun after the upgrade stored its rows again](rerun_after_the_upgrade_doubles_rows.md)
@@ -822,6 +885,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Seconds under an unknown name were left out of a position](seconds_under_an_unknown_name_are_left_out.md)
 - [Seconds under other names are dropped](seconds_under_other_names_are_dropped.md)
 - [Secrets that root replaced left the old token good](secrets_that_root_replaces_leave_the_old_token_good.md)
+- [A visit between the parts of a seed spoiled its tallies](seed_in_parts_is_refused_when_resent_after_a_first_visit.md)
 - [The rows that are selected from a catalog stop moving](selection_of_a_catalog_stops_moving.md)
 - [A self-match at the epoch of its left or right rows lost pairs](self_match_at_a_rows_epoch_loses_pairs.md)
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](sender_outlives_a_restore.md)
@@ -869,13 +933,17 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A table in memory that is ingested twice without a key is stored twice](table_in_memory_is_stored_twice.md)
 - [ADBC could miss a table whose name has an underscore](table_with_an_underscore_has_no_schema.md)
 - [A CSV from TAP hides that an RA is in hours](tap_csv_hides_that_ra_is_in_hours.md)
+- [TAP jobs failed where they should have queued](tap_jobs_fail_where_they_should_queue.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](the_audit_of_thirty_machines.md)
 - [Ellipses that are as thin as lines lost their pairs](thin_ellipses_lose_their_pairs.md)
 - [Three more decisions were made on a stale state](three_more_decisions_on_a_stale_state.md)
 - [pandas got a bare integer for a time inside a structure](time_in_a_structure_becomes_an_integer.md)
 - [The time of a store of release 0.5 kept moving](time_of_an_upgraded_store_keeps_moving.md)
+- [A time of day could not be compared with a constant](time_of_day_cannot_be_compared.md)
 - [Times met constants in the wrong unit](times_meet_constants_in_the_wrong_unit.md)
 - [An expired tombstone was kept for ever](tombstone_outlives_a_distant_log.md)
+- [Tombstones kept the positions of rows that had expired](tombstones_keep_the_positions_of_expired_rows.md)
+- [TOPCAT's escapes were read as characters](topcats_ascii_keeps_its_backslashes.md)
 - [A condition that every row passed lowered the probabilities](true_condition_lowers_the_probabilities.md)
 - [`TRUNCATE(16.06, 2)` was 16.05](truncate_changes_a_value_that_has_no_more_places.md)
 - [A node confirmed copies for its dead twin](twin_confirms_a_copy_for_a_dead_node.md)
@@ -892,11 +960,14 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [`r / 3600` cut an unsigned radius to four places](unsigned_radius_over_3600_loses_pairs.md)
 - [A catalog of an earlier release takes no INT96 times with nanoseconds](upgraded_catalog_takes_no_more_int96_times.md)
 - [An upsert of an object wiped its tallies](upsert_of_an_object_wipes_its_tallies.md)
+- [Upserts with ids of text shut plain batches out](upserts_of_text_ids_shut_out_plain_batches.md)
 - [Counting a join on a declared time could be an internal error](using_of_a_declared_time_is_an_internal_error.md)
 - [Usual remarks on hours and radians were ignored](usual_remarks_on_hours_and_radians_are_ignored.md)
 - [`skyweave verify --at` could call a right answer wrong](verify_at_uses_newer_columns.md)
 - [Versions expired up to a second early](versions_expire_a_part_of_a_second_early.md)
+- [A visit to wide objects was refused for pairs that it did not have](visit_to_wide_objects_is_refused_for_pairs_it_lacks.md)
 - [Visits to other fields defeated a slow batch's objects](visits_to_other_fields_defeat_a_slow_batch.md)
+- [A VOTable refused an array that held -32768](votable_refuses_an_array_of_shorts.md)
 - [A `where` could not add whole days to a date](where_cannot_add_whole_days_to_a_date.md)
 - [A whole name gained a point when its column became text](whole_name_gains_a_point_when_its_column_becomes_text.md)
 - [A widened column dropped the star at the cut](widened_column_drops_the_star_at_the_cut.md)
