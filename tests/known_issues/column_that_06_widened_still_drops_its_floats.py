@@ -15,7 +15,8 @@ from tests.local_cluster import BINARY
 def stands(folder):
     os.chdir(folder)
     run_06(
-        "import numpy as np; sky.ingest('s', star(1) | {'mag': np.array([17.3], 'f4')}); sky.ingest('s', star(2) | {'mag': [1.123456789012]}, evolve=True)"
+        "import numpy as np; sky.ingest('s', star(1) | {'mag': np.array([17.3], 'f4')}); "
+        "sky.ingest('s', star(2) | {'mag': [1.123456789012]}, evolve=True)"
     )
     subprocess.run([BINARY, "upgrade", "finish", "--store", "sky"], check=True, capture_output=True)
     with skyweave.open("sky") as sky:

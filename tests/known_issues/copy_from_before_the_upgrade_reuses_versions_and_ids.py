@@ -21,7 +21,8 @@ def stands(folder):
 
     def visit(n):
         return run(
-            f"r = sky.ingest('s', star({n}), associate=1); print(r.version, r.objects['object_id'][0])"
+            f"r = sky.ingest('s', star({n}), associate=1); "
+            "print(r.version, r.objects['object_id'][0])"
         )
 
     run_06("sky.ingest('s', star(1), associate=1)")
