@@ -63,3 +63,32 @@ def test_withdrawals_retractions_and_an_expiry_free_full_disks(tmp_path):
             kept = [ids for number, ids in enumerate(stored) if number not in gone]
             found = sky.search("visits", columns=["id"]).to_arrow()["id"]
             assert np.array_equal(np.sort(found), np.concatenate(kept)[10:])
+
+
+def of_unknown_size(nodes):
+    return [(node, "size=0") for node in nodes]
+
+
+def with_free_bytes_but_no_room_for_a_file(nodes):
+    def files(node):
+        disk = os.statvfs(node["dir"])
+        return disk.f_files - disk.f_ffree
+
+    return [(node, f"nr_inodes={files(node)}") for node in nodes[:4]]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs the right to mount")
+@pytest.mark.parametrize("disks", [of_unknown_size, with_free_bytes_but_no_room_for_a_file])
+def test_a_visit_is_stored_if_there_is_room_whatever_the_disks_report(tmp_path, disks):
+    with Cluster(tmp_path, "--gateways=1") as cluster:
+        nodes = cluster.processes(role="node")
+        cluster.command("down")
+        with full_disks.mounted(nodes):
+            cluster.description = json.loads(cluster.command("up", "--json"))
+            sky = cluster.connect()
+            sky.ingest("visits", heavy_visit(0, FIELDS, ROWS))
+            for node, option in disks(nodes):
+                subprocess.run(["mount", "-o", f"remount,{option}", node["dir"]], check=True)
+            for number in range(1, FIELDS + 1):
+                sky.ingest("visits", heavy_visit(number, FIELDS, 10 * ROWS), timeout=60)
+            assert sky.search("visits", columns=["id"]).to_arrow().num_rows == 161 * ROWS

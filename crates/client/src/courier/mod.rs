@@ -202,6 +202,7 @@ impl Courier {
             may_evolve: *may_evolve,
         };
         let (mut refinements, mut backoff) = (0, BEFORE_ANOTHER_ROUTE);
+        let mut has_met_full_node = false;
         while refinements < MOST_CUTTINGS {
             let cuts = sorted.cut(&chart.tiling, &self.workers).await?;
             let sizes = cuts.cuts.iter().map(|cut| (cut.cell, cut.home_rows, cut.margin_rows));
@@ -230,7 +231,12 @@ impl Courier {
                 Ok(delivered) => delivered,
                 Err(Failure::Refused(refusal)) => return Err(refusal),
                 Err(Failure::Broken) => return Ok(BROKEN),
+                // A disk may be full though it has free bytes, and then only a relay goes round it.
+                Err(Failure::NeedsOtherOrders(full)) if full.is_full() && has_met_full_node => {
+                    return Ok(BROKEN);
+                }
                 Err(Failure::NeedsOtherOrders(refusal)) => {
+                    has_met_full_node |= refusal.is_full();
                     let pause = backoff.fail();
                     if pause >= dealings.time_left() {
                         return Err(refusal);

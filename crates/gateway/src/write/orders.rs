@@ -132,10 +132,12 @@ impl Writer {
         };
         let is_scattered = groups.len() > members.iter().len()
             && visit.fingerprint.rows < LEAST_ROWS_PER_ORDER * groups.len() as u64;
-        if is_scattered || !groups.keys().all(|(_, nodes)| members.is_safe(nodes)) {
+        if is_scattered
+            || !groups.keys().all(|(_, nodes)| members.is_safe(nodes))
+            || !self.all_have_room(members, &groups, bytes)
+        {
             return Ok(Route::default());
         }
-        self.check_room(members, &groups, bytes)?;
 
         let rights = matched_on_nodes(state, catalog, &visit, &tasks, &cuts)?;
         let headings = rights.iter().flatten().map(|right| heading_bytes(&right.layout.schema));
@@ -162,9 +164,9 @@ impl Writer {
         Ok(Route { finer, orders: Some((seal.close(&brief)?, orders)) })
     }
 
-    /// Refuses a visit of so many `bytes` if a node has no room for its part. Such a node is in an
-    /// order only if no other would do.
-    fn check_room(&self, members: &Members, groups: &Groups<'_>, bytes: u64) -> Result<()> {
+    /// Whether each node has said that it has room for its part of a visit of so many `bytes`. One
+    /// that has not is in an order only if no other would do, and its disk may just not know its size.
+    fn all_have_room(&self, members: &Members, groups: &Groups<'_>, bytes: u64) -> bool {
         let rows_of = |of: &Segment| u64::from(of.home_rows) + u64::from(of.margin_rows);
         let (mut by_node, mut all_rows) = (BTreeMap::<NodeId, u64>::new(), 0);
         for ((_, stops), segments) in groups {
@@ -172,15 +174,8 @@ impl Writer {
             stops.iter().for_each(|&node| *by_node.entry(node).or_default() += rows);
             all_rows += rows;
         }
-        for (node, rows) in by_node {
-            if !self.view.roster.has_room(members, node, bytes / all_rows * rows) {
-                let name = &members.get(node).name;
-                return Err(Error::full(format!(
-                    "nothing was applied, for the disk is full on node {name}, and no other node can stand in; free some space or add nodes, and try again"
-                )));
-            }
-        }
-        Ok(())
+        let has_room = |(node, rows)| self.view.roster.has_room(members, node, bytes / all_rows * rows);
+        by_node.into_iter().all(has_room)
     }
 }
 
