@@ -342,3 +342,14 @@ def test_alerts_with_one_id_get_their_own_pairs_and_keep_a_field_that_has_a_name
     assert [it.matches["stars"]["right_id"].to_pylist() for it in receipts] == [[8], [9]]
     rows = site.sky.search("alerts").to_arrow().sort_by("ra")
     assert rows["alert_dec"].to_pylist() == [None, 7] and "alert_candid" not in rows.schema.names
+
+
+def test_a_namesake_that_differs_now_and_then_is_no_change_of_schema(site):
+    schema = record("alert", dec="double", candidate=CANDIDATE)
+    site.broker.create("in")
+    with site.running("consume", evolve=False) as process:
+        for id, dec in enumerate([2.0, 7.0, 2.0]):
+            site.broker.send("in", [as_file(schema, alert(id) | {"dec": dec})])
+            site.check_stores(process, range(id + 1))
+    rows = site.sky.search("alerts").to_arrow().sort_by("candid")
+    assert rows["alert_dec"].to_pylist() == [None, 7, None]

@@ -128,4 +128,13 @@ class Storer:
         self._sky.ingest(self._settings.catalog, empty.table, key=key, **self._options(empty))
 
     def _options(self, alerts: Alerts) -> dict[str, Any]:
-        return self._settings.ingest | {"id": alerts.id, "ra": alerts.ra, "dec": alerts.dec}
+        options = self._settings.ingest | {"id": alerts.id, "ra": alerts.ra, "dec": alerts.dec}
+        return options | {"evolve": options["evolve"] or self._differs_only_by_namesakes(alerts)}
+
+    def _differs_only_by_namesakes(self, alerts: Alerts) -> bool:
+        """A column `alert_NAME` comes and goes with the values, so it is no change of schema."""
+        if (own := summary_of(self._sky, self._settings.catalog)) is None:
+            return False
+        names = set(alerts.table.schema.names)
+        differing = (names ^ set(own.schema.names)) - {"object_id"}
+        return bool(differing) and differing <= {f"alert_{name}" for name in names}
