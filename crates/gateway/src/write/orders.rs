@@ -174,7 +174,8 @@ impl Writer {
             stops.iter().for_each(|&node| *by_node.entry(node).or_default() += rows);
             all_rows += rows;
         }
-        let has_room = |(node, rows)| self.view.roster.has_room(members, node, bytes / all_rows * rows);
+        let has_room =
+            |(node, rows)| self.view.roster.has_room(members, node, bytes / all_rows * rows);
         by_node.into_iter().all(has_room)
     }
 }
