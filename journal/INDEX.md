@@ -380,6 +380,7 @@
 - 1094 [A newcomer's trial](1094-a-newcomers-trial.md)
 - 1100 [Keeping the visit](1100-keeping-the-visit.md)
 - 1101 [The tests that changed for release 0.7](1101-the-tests-that-changed-in-0-7.md)
+- 1102 [What a tester found in the fixes to Kafka and to visits](1102-what-the-streams-tester-found.md)
 - 1110 [What sees a hidden row](1110-what-sees-a-hidden-row.md)
 - 1120 [Each rack has one vote on the time](1120-each-rack-has-one-vote-on-the-time.md)
 - 1121 [An embedded store checks its clock](1121-an-embedded-store-checks-its-clock.md)

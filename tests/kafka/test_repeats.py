@@ -129,3 +129,22 @@ def test_a_ledger_of_the_first_level_takes_no_alert_twice_either(site, monkeypat
         site.sky.withdraw("alerts", [49])
         site.broker.send("in", alerts([49, 50]))
         site.check_stores(process, [*range(49), 50])
+
+
+def test_a_corrected_alert_is_new_though_another_senders_row_was_withdrawn_too(site, store):
+    sky = site.sky
+    store(rows(range(5)))
+    sky.ingest("alerts", rows([15]))
+    sky.withdraw("alerts", [15])
+    sky.expire(before=sky.withdraw("alerts", [3]))
+    store(rows([3, 20], dec=4.0), 1)
+    assert site.ids() == [0, 1, 2, 3, 4, 20]
+
+
+def test_learning_of_alerts_that_were_taken_out_is_progress(site, store, monkeypatch):
+    more = "associate = { radius = 1 }"
+    store(rows(range(4), ra=1.0), 0, more)
+    site.sky.withdraw("alerts", [0, 1, 2, 3])
+    monkeypatch.setattr(storing, "TIMEOUT_SECONDS", 0)
+    store(rows(range(5), ra=1.0), 1, more)
+    assert site.ids() == [4]

@@ -40,15 +40,19 @@ class Storer:
         """Stores those of the alerts that the catalog has never had."""
         for alerts in self._reading.alerts:
             pending, is_sound = [alerts], cache(partial(self._are_columns_sound, alerts))
-            stood_at, deadline = self._chain.last, time.monotonic() + TIMEOUT_SECONDS
+            stood_at, deadline = self._progress(), time.monotonic() + TIMEOUT_SECONDS
             while pending:
                 if (part := pending.pop()).table.num_rows:
                     pending += reversed(self._store_until_refused(part, is_sound))
-                if self._chain.last != stood_at:
-                    stood_at, deadline = self._chain.last, time.monotonic() + TIMEOUT_SECONDS
+                if self._progress() != stood_at:
+                    stood_at, deadline = self._progress(), time.monotonic() + TIMEOUT_SECONDS
                 elif pending and pending[-1] is part and time.monotonic() > deadline:
                     raise Unavailable("the catalog changes before any look at it can be used")
         self._report_before(math.inf)
+
+    def _progress(self) -> tuple[Link | None, int]:
+        """It changes with each batch that is stored, or is found to have been taken out."""
+        return self._chain.last, len(self._taken_out)
 
     def _store_until_refused(self, alerts: Alerts, is_sound: Callable[[], bool]) -> list[Alerts]:
         """Gives what is left to store, in order, all of which is then looked for again."""

@@ -48,10 +48,13 @@ impl Sent {
         sorted.lane.compute(read).await
     }
 
-    /// The identities of those that have any of these `ids`.
-    fn with_ids(&self, ids: &IdList) -> Result<Vec<u64>> {
+    /// The identities of those that have any of these `ids` that is `within` a range.
+    fn with_ids(&self, ids: &IdList, within: Ids) -> Result<Vec<u64>> {
         let listed = as_text(&ids.column()?)?;
-        let listed = HashSet::<_>::from_iter(each_text(&listed));
+        let is_outside = |id: &str| {
+            id.parse::<i64>().is_ok_and(|id| Ids::only(id).shared_with(within).is_empty())
+        };
+        let listed = HashSet::<_>::from_iter(each_text(&listed).filter(|id| !is_outside(id)));
         let own = self.ids.iter().map(as_text).collect::<Result<Vec<_>>>()?;
         let rows = own.iter().flat_map(each_text).zip(&self.rows);
         Ok(rows.filter(|(id, _)| listed.contains(id)).map(|(_, row)| row.0).collect())
@@ -100,11 +103,13 @@ impl Writer {
     ) -> Result<HashSet<u64>> {
         let (keys, of) = (&self.view.keys, (state, catalog));
         let (mut gone, mut unidentified) = (HashSet::new(), None::<Versions>);
+        let mut their_ids = Ids::NONE;
         let note = |batch: &Batch| {
             gone.extend(batch.identities.iter().filter(|&row| sent.identities.contains(row)));
             if batch.identities.is_empty() && batch.fingerprint.rows > 0 {
                 let own = Versions::only(batch.version);
                 unidentified = Some(unidentified.map_or(own, |others| others.spanning(own)));
+                their_ids = their_ids.spanning(batch.fingerprint.ids);
             }
             Ok(())
         };
@@ -117,7 +122,7 @@ impl Writer {
         let note = |Batch { version, hidden, .. }: &Batch| {
             let has_expired = (versions.oldest..=state.calendar.horizon).contains(version);
             if let Some(ids) = hidden.ids.as_ref().filter(|_| has_expired) {
-                gone.extend(sent.with_ids(ids)?);
+                gone.extend(sent.with_ids(ids, their_ids)?);
             }
             Ok(())
         };
