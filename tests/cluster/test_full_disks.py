@@ -50,8 +50,7 @@ def test_withdrawals_retractions_and_an_expiry_free_full_disks(tmp_path):
             )
 
             for node in nodes:
-                size = f"remount,size={used_bytes(node) * 6 // 5}"
-                subprocess.run(["mount", "-o", size, node["dir"]], check=True)
+                remount(node, f"size={used_bytes(node) * 6 // 5}")
             while is_taken():
                 pass
 
@@ -65,30 +64,33 @@ def test_withdrawals_retractions_and_an_expiry_free_full_disks(tmp_path):
             assert np.array_equal(np.sort(found), np.concatenate(kept)[10:])
 
 
-def of_unknown_size(nodes):
-    return [(node, "size=0") for node in nodes]
+def remount(node, option):
+    subprocess.run(["mount", "-o", f"remount,{option}", node["dir"]], check=True)
 
 
-def with_free_bytes_but_no_room_for_a_file(nodes):
-    def files(node):
+def lose_their_size(cluster):
+    cluster.command("down")
+    for node in cluster.processes(role="node"):
+        remount(node, "size=0")
+    cluster.description = json.loads(cluster.command("up", "--json"))
+
+
+def have_free_bytes_but_no_room_for_a_file(cluster):
+    for node in cluster.processes(role="node")[:4]:
         disk = os.statvfs(node["dir"])
-        return disk.f_files - disk.f_ffree
-
-    return [(node, f"nr_inodes={files(node)}") for node in nodes[:4]]
+        remount(node, f"nr_inodes={disk.f_files - disk.f_ffree}")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs the right to mount")
-@pytest.mark.parametrize("disks", [of_unknown_size, with_free_bytes_but_no_room_for_a_file])
+@pytest.mark.parametrize("disks", [lose_their_size, have_free_bytes_but_no_room_for_a_file])
 def test_a_visit_is_stored_if_there_is_room_whatever_the_disks_report(tmp_path, disks):
     with Cluster(tmp_path, "--gateways=1") as cluster:
-        nodes = cluster.processes(role="node")
         cluster.command("down")
-        with full_disks.mounted(nodes):
+        with full_disks.mounted(cluster.processes(role="node")):
             cluster.description = json.loads(cluster.command("up", "--json"))
+            cluster.connect().ingest("visits", heavy_visit(0, FIELDS, ROWS))
+            disks(cluster)
             sky = cluster.connect()
-            sky.ingest("visits", heavy_visit(0, FIELDS, ROWS))
-            for node, option in disks(nodes):
-                subprocess.run(["mount", "-o", f"remount,{option}", node["dir"]], check=True)
             for number in range(1, FIELDS + 1):
                 sky.ingest("visits", heavy_visit(number, FIELDS, 10 * ROWS), timeout=60)
             assert sky.search("visits", columns=["id"]).to_arrow().num_rows == 161 * ROWS
