@@ -9,14 +9,11 @@ break the fix. A fix without one has been checked only by its author and its tes
 ## Open, with a test that is expected to fail
 
 - [Batches in a crowd each scan all radii](batches_in_a_crowd_each_scan_all_radii.md)
-- [Checked copy that is put back answers lost times](checked_copy_that_is_put_back_answers_lost_times.md)
 - [Column that 0.6 widened still drops its floats](column_that_06_widened_still_drops_its_floats.md)
 - [Copy from before the upgrade reuses versions and ids](copy_from_before_the_upgrade_reuses_versions_and_ids.md)
 - [Correction that fits the quota is denied](correction_that_fits_the_quota_is_denied.md)
 - [Each corrected galaxy costs a scan of all radii](each_corrected_galaxy_costs_a_scan_of_all_radii.md)
 - [Every batch pays for every table](every_batch_pays_for_every_table.md)
-- [First opener with a fast clock retracts fresh batches](first_opener_with_a_fast_clock_retracts_fresh_batches.md)
-- [First opener with a slow clock backdates its batch](first_opener_with_a_slow_clock_backdates_its_batch.md)
 - [First visit after a seed passes the quota](first_visit_after_a_seed_passes_the_quota.md)
 - [Flood with objects ends in doubt](flood_with_objects_ends_in_doubt.md)
 - [Flush of wide scattered batches fills a node](flush_of_wide_scattered_batches_fills_a_node.md)
@@ -26,7 +23,6 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Merge of wide objects fills a gateway](merge_of_wide_objects_fills_a_gateway.md)
 - [Merges turn a light curve into a scan](merges_turn_a_light_curve_into_a_scan.md)
 - [Mirror answers a time that it does not have](mirror_answers_a_time_that_it_does_not_have.md)
-- [Moved store never retracts a quiet catalog](moved_store_never_retracts_a_quiet_catalog.md)
 - [Moved survey gives a withdrawn id to another star](moved_survey_gives_a_withdrawn_id_to_another_star.md)
 - [No critical alarm while a cold start waits](no_critical_alarm_while_a_cold_start_waits.md)
 - [Object that is brought back has no tallies](object_that_is_brought_back_has_no_tallies.md)
@@ -36,16 +32,14 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](planning_outlives_its_call.md)
 - [Queries time out under a flood of visits](queries_time_out_under_a_flood.md)
 - [Receipt of 0.6 has other pairs after the upgrade](receipt_of_06_has_other_pairs_after_the_upgrade.md)
-- [Restarts never confirm a retention](restarts_never_confirm_a_retention.md)
 - [Served store with a ruined ledger shows as healthy](served_store_with_a_ruined_ledger_shows_as_healthy.md)
 - [Submit waits for each table with a struct](submit_waits_for_each_table_with_a_struct.md)
 - [Threads that ingest keep a window of four](threads_that_ingest_keep_a_window_of_four.md)
-- [Time changes beside a writer of 0.6](time_changes_beside_a_writer_of_06.md)
-- [Time gives another version later](time_gives_another_version_later.md)
 - [Visit cannot be reprocessed after an artefact is withdrawn](visit_cannot_be_reprocessed_after_an_artefact_is_withdrawn.md)
 - [Visits matched by radius arcmin fail in an upgrade](visits_matched_by_radius_arcmin_fail_in_an_upgrade.md)
 - [Visits to wide objects fill a gateway](visits_to_wide_objects_fill_a_gateway.md)
 - [Withdrawing small rows escapes the quota](withdrawing_small_rows_escapes_the_quota.md)
+- [Withdrawn rows refuse their corrected file](withdrawn_rows_refuse_their_corrected_file.md)
 
 ## Checked independently
 
@@ -629,6 +623,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A burst of large visits was relayed through the gateways](burst_of_visits_is_relayed.md)
 - [A cancelled batch's matches go on beside those of its group](cancelled_match_goes_on_under_its_neighbours_name.md)
 - [One user's changing set of regions left another's receipts without their tables](changing_set_holds_up_other_users_receipts.md)
+- [A copy that had been read answered lost times when it was put back](checked_copy_that_is_put_back_answers_lost_times.md)
 - [A child can hang if it is forked just as the first store is opened](child_forked_as_the_first_store_opens_hangs.md)
 - [A nearest match could have gained rows beyond the nearest](chosen_neighbour_gains_farther_rows.md)
 - [An old disk counted as sound if 5727d02d had written its label](clone_replaced_before_the_upgrade_completes_a_quorum.md)
@@ -639,6 +634,8 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A colleague's query took the ledger from a store's owner](colleagues_query_takes_the_ledger.md)
 - [A column that began without a unit took janskys and then millijanskys](column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](comment_swallows_the_next_line.md)
+- [A header in a comment was refused for its H band](commented_header_with_h_is_refused.md)
+- [A confirmed frame was doubted again](confirmed_icrs_is_doubted_again.md)
 - [A pledge made an old disk count as sound](confirmed_loss_with_an_old_disk_never_starts.md)
 - [The console signed the next user in at the first address](console_signs_the_next_user_in_at_the_first_address.md)
 - [A VOTable's frame was ignored if it was defined after the rows](coosys_after_its_table.md)
@@ -659,6 +656,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A steward that was cut off stayed for ten minutes, if the other gateways had lately given way](cut_off_steward_stays_after_another_gave_way.md)
 - [Damage to five bytes of the ledger's header was believed, and not mended](damaged_header_of_a_ledger_is_believed.md)
 - [A dataset with two epochs is refused in SQL](dataset_with_two_epochs_is_refused_in_sql.md)
+- [Other frames passed for ICRS](declared_other_frames_pass_for_icrs.md)
 - [Alerts that Kafka has deleted go unreported](deleted_alerts_go_unreported.md)
 - [A ledger's file that was deleted under an open store was not made again by that process](deleted_ledger_is_not_made_again_while_open.md)
 - [A deposed leader kept a backlog that could never be committed](deposed_leader_keeps_a_backlog.md)
@@ -696,6 +694,8 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Files that began with the same numbers held each other up](files_with_one_common_row_starve_each_other.md)
 - [A filter cannot leave out a row with no error](filter_cannot_leave_out_a_row_with_no_error.md)
 - [A finished TAP job could be fetched after an unshare](finished_job_outlives_an_unshare.md)
+- [The first process to open a store was believed, however fast its clock](first_opener_with_a_fast_clock_retracts_fresh_batches.md)
+- [The first process to open a store could backdate its batch](first_opener_with_a_slow_clock_backdates_its_batch.md)
 - [The first row of a CSV can be taken for its header](first_row_taken_for_a_header.md)
 - [Some comparisons still took a VOTable's times for text](first_time_of_a_votable_is_compared_as_text.md)
 - [A float that a CASE gives was taken for a constant in a list](float_case_in_a_list_is_taken_for_a_constant.md)
@@ -736,6 +736,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A withdrawal of a million ids starved, and held small upserts up](large_withdrawal_starves_beside_small_upserts.md)
 - [An epoch that only a later batch declared moved nothing in its receipt](late_epoch_moves_nothing.md)
 - [A late attempt at a join undid a later drain](late_join_undoes_a_confirmed_drain.md)
+- [A comment in a later file stopped every visit](later_comment_stops_every_visit.md)
 - [A later CSV lost the words of a column of text](later_csv_loses_words_of_a_text_column.md)
 - [A later CSV with the name 1.10 was refused](later_csv_with_name_1_10_is_refused.md)
 - [A later dataset gives all its rows its first file's epoch](later_dataset_lends_its_first_epoch.md)
@@ -768,6 +769,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Some misread batches could not be mended as the changelog said](misread_batch_cannot_be_mended_as_the_changelog_says.md)
 - [A misspelt name in `keep` or `columns` is ignored](misspelt_keep_or_columns_is_ignored.md)
 - [The move from etcd trusted damage that two members shared, and deleted the sound copies](move_trusts_damage_that_two_members_share.md)
+- [A moved store never retracted from a quiet catalog](moved_store_never_retracts_a_quiet_catalog.md)
 - [A column of names accounted for VizieR's frame](name_accounts_for_a_frame.md)
 - [A named choice lost its column's precision](named_choice_loses_its_columns_precision.md)
 - [A name or a remark does not stop a limit on a separation](names_and_remarks_do_not_stop_a_limit.md)
@@ -801,6 +803,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [One batch from a fast clock hid later batches from `at=`](one_fast_clock_hides_later_batches.md)
 - [With one file on both sides, the right side's unit was ignored](one_file_on_both_sides_ignores_the_right_unit.md)
 - [One machine's clock retracted a whole catalog](one_machines_clock_retracts_a_whole_catalog.md)
+- [One batch of 32-bit floats blurred cuts on real doubles](one_narrow_batch_blurs_cuts_on_real_doubles.md)
 - [A batch that a sound gateway called outdated went on to a useless one](one_refusal_leaves_a_batch_at_a_useless_gateway.md)
 - [One stall put off the next check of a ledger for hours](one_stall_puts_off_the_ledgers_check.md)
 - [One member's stuck disk stopped a cold start](one_stuck_disk_stops_a_cold_start.md)
@@ -852,6 +855,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [Replacing many batches at once holds up all visits](replacing_many_batches_holds_up_all_visits.md)
 - [A rerun after the upgrade stored its rows again](rerun_after_the_upgrade_doubles_rows.md)
 - [A share whose answer was lost undid a later unshare](resent_share_undoes_an_unshare.md)
+- [A store that was only read never retracted if its machine restarted daily](restarts_never_confirm_a_retention.md)
 - [A restore brought a revoked token back](restore_brings_a_revoked_token_back.md)
 - [A restore gives a lost object's id to another star](restore_gives_an_objects_id_to_another_star.md)
 - [A restore passed over a damaged back-up in silence](restore_passes_over_damage_in_silence.md)
@@ -882,6 +886,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [One user's table took the place of TAP_SCHEMA for everybody](saved_table_takes_the_place_of_tap_schema.md)
 - [The scale of a unit was cut to six digits](scale_of_a_unit_is_cut_to_six_digits.md)
 - [A scanner that renamed a column lost its mask or its frame](scanner_rename_loses_mask_and_frame.md)
+- [SDSS's errors were doubted once they were stored](sdss_errors_are_doubted_once_stored.md)
 - [Seconds under an unknown name were left out of a position](seconds_under_an_unknown_name_are_left_out.md)
 - [Seconds under other names are dropped](seconds_under_other_names_are_dropped.md)
 - [Secrets that root replaced left the old token good](secrets_that_root_replaces_leave_the_old_token_good.md)
@@ -937,6 +942,8 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](the_audit_of_thirty_machines.md)
 - [Ellipses that are as thin as lines lost their pairs](thin_ellipses_lose_their_pairs.md)
 - [Three more decisions were made on a stale state](three_more_decisions_on_a_stale_state.md)
+- [A time gave two versions beside a writer of release 0.6](time_changes_beside_a_writer_of_06.md)
+- [A time gave another version after a slightly slow writer had come](time_gives_another_version_later.md)
 - [pandas got a bare integer for a time inside a structure](time_in_a_structure_becomes_an_integer.md)
 - [The time of a store of release 0.5 kept moving](time_of_an_upgraded_store_keeps_moving.md)
 - [A time of day could not be compared with a constant](time_of_day_cannot_be_compared.md)

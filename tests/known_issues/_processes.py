@@ -1,7 +1,6 @@
-"""Other processes for the scripts: with a wrong clock, or of release 0.6.
+"""Other processes for the scripts, of this release or of release 0.6.
 
-Each opens the store `sky` in the current folder. `SKYWEAVE_06_BIN` names the command of that
-release, and a wrong clock needs Debian's libfaketime.
+Each opens the store `sky` in the current folder. `SKYWEAVE_06_BIN` names the old command.
 """
 
 import os
@@ -39,20 +38,8 @@ def ids(result):
     return sorted(result.to_arrow()["id"].to_pylist())
 
 
-def off_by(seconds):
-    """The environment of a process whose time of day is wrong."""
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    faked = {"FAKETIME": f"{seconds:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
-    return os.environ | faked | {"LD_PRELOAD": str(library)}
-
-
-def line(code, python=sys.executable):
-    return [python, "-c", OPENING + code]
-
-
-def run(code, env=None, python=sys.executable, before=()):
-    words = [*before, *line(code, python)]
-    return subprocess.check_output(words, env=env, text=True, timeout=100).strip()
+def run(code, python=sys.executable):
+    return subprocess.check_output([python, "-c", OPENING + code], text=True, timeout=100).strip()
 
 
 def run_06(code):
