@@ -8,7 +8,6 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager
-from datetime import datetime, timezone
 from pathlib import Path
 
 import numpy as np
@@ -28,10 +27,6 @@ def old_command():
 
 def star(number):
     return {"id": [number], "ra": [10.0 * number], "dec": [5.0]}
-
-
-def now():
-    return datetime.now(timezone.utc)
 
 
 def ids(result):
