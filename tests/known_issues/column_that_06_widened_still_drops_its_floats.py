@@ -24,4 +24,5 @@ def stands(folder):
     return seen(found != [1], f"it gives {found}")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

@@ -40,4 +40,5 @@ def stands(folder):
     )
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

@@ -40,4 +40,5 @@ def stands(folder):
         return seen(many > 3 * few, f"a batch cost {few:.2f} ms, and then {many:.2f} ms")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

@@ -16,4 +16,5 @@ def stands(folder):
         return seen(used > 5, f"a quota of 5 MiB holds {used} MiB")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

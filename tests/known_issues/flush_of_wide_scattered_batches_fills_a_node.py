@@ -43,4 +43,5 @@ def stands(folder):
         return seen(cluster.peak("node") > BUDGET_MIB, f"a node reached {cluster.peak('node')} MiB")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

@@ -20,4 +20,5 @@ def stands(folder):
     return seen(found not in (0, n), f"{found} of {n} rows, all of which have a mag")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

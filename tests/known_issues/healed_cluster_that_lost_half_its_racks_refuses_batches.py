@@ -21,4 +21,5 @@ def stands(folder):
         return fails("a batch", lambda: sky.ingest("s", star(2), timeout=15))
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

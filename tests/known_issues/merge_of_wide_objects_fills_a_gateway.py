@@ -45,4 +45,5 @@ def stands(folder):
         )
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

@@ -51,4 +51,5 @@ def stands(folder):
         )
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

@@ -35,4 +35,5 @@ def stands(folder):
     return seen(first != second, f"at={then} gave {first}, and then {second}")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

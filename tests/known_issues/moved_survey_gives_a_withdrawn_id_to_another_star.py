@@ -28,4 +28,5 @@ def stands(folder):
     return seen(len(curve) > 1, f"object 2 has detections at RA {curve}")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

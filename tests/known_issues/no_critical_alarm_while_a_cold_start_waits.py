@@ -25,4 +25,5 @@ def has_metrics(cluster):
     return "skyweave_serving 0" in requests.get(page, auth=("", token), timeout=60).text
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

@@ -31,4 +31,5 @@ def stands(folder):
         return seen(new != old, f"it was {old}, and is {new}")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

@@ -42,4 +42,5 @@ def stands(folder):
     return seen(found != [1, 2], f"at={lost} gave [1, 2], and now gives {found}")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

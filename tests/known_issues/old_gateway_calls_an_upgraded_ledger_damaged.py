@@ -25,4 +25,5 @@ def stands(folder):
     return seen("restore it" in said, said[-400:])
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

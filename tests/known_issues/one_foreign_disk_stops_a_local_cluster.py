@@ -20,4 +20,5 @@ def stands(folder):
         cluster.command("down")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

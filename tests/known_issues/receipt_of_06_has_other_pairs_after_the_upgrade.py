@@ -25,4 +25,5 @@ def stands(folder):
     return seen(differ, f"the receipts had {first} pairs, and now have {second}")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

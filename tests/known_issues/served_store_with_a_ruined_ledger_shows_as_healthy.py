@@ -41,4 +41,5 @@ def stands(folder):
     return seen("\nskyweave_healthy 1" in page, re.findall("(?m)^skyweave_healthy .", page))
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

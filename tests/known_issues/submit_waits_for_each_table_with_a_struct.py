@@ -29,4 +29,5 @@ def stands(folder):
         return seen(calls > BATCHES / 3, f"{BATCHES} batches took {calls:.0f} further calls")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

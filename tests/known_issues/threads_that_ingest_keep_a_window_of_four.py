@@ -37,4 +37,5 @@ def stands(folder):
     return seen(BATCHES / groups <= 6, f"a group had {BATCHES / groups:.1f} batches on average")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

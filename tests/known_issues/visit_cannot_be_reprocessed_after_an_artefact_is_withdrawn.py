@@ -24,4 +24,5 @@ def stands(folder):
             return seen(True, error)
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

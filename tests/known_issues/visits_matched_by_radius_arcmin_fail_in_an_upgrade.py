@@ -27,4 +27,5 @@ def stands(folder):
             return seen(True, repr(error))
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

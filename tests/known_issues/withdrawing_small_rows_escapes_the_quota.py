@@ -33,4 +33,5 @@ def stands(folder):
         return seen(held > 22, f"a quota of 20 MiB holds {held} MiB")
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)

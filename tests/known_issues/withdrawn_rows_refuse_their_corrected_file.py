@@ -27,4 +27,5 @@ def stands(folder):
             return seen(True, refusal)
 
 
-play(stands)
+if __name__ == "__main__":
+    play(stands)
