@@ -84,7 +84,7 @@ def have_free_bytes_but_no_room_for_a_file(cluster):
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs the right to mount")
 @pytest.mark.parametrize("disks", [lose_their_size, have_free_bytes_but_no_room_for_a_file])
 def test_a_visit_is_stored_if_there_is_room_whatever_the_disks_report(tmp_path, disks):
-    with Cluster(tmp_path, "--gateways=1") as cluster:
+    with Cluster(tmp_path, "--gateways=1", "--nodes=10") as cluster:
         cluster.command("down")
         with full_disks.mounted(cluster.processes(role="node")):
             cluster.description = json.loads(cluster.command("up", "--json"))
