@@ -927,6 +927,7 @@ break the fix. A fix without one has been checked only by its author and its tes
 - [A member's stale label was never mended](stale_label_is_never_mended.md)
 - [A bucket that kept an earlier edition's partitions doubled rows](stale_partitions_in_bucket_double_rows.md)
 - [A late roll call undid a confirmed join](stale_roll_undoes_a_confirmed_join.md)
+- [Stalled save holds up every look at the ledger](stalled_save_holds_up_every_look_at_the_ledger.md)
 - [`SELECT t.* FROM TAP_UPLOAD.t` was refused](star_of_an_upload_refused.md)
 - [A stated unit was ignored beside the parts of a position](stated_unit_is_ignored_beside_parts.md)
 - [Which steps refuse a statement that has very little memory](statements_refused_with_little_memory.md)

@@ -18,6 +18,7 @@ use skyweave_ledger::{
     check_stays_private,
 };
 use skyweave_protocol::{Reply, Save};
+use skyweave_runtime::workers::start;
 use skyweave_sky::Cell;
 use skyweave_store::{SegmentId, batch_bytes};
 
@@ -111,7 +112,10 @@ impl Writer {
         let target = Target::Like(layout.clone());
         let entry = entry_of(staging, (&save.name, &target), Staged::Cells(segments), vec![commit]);
         // Its sources may have been unshared while the rows were stored.
-        let catalogs = self.view.latest().await?.into_state().catalogs;
+        // Others queue behind this look at the ledger, so it must not wait for the reader to poll it.
+        let view = self.view.clone();
+        let catalogs =
+            start(async move { view.latest().await.map(|it| it.into_state().catalogs) }).await?;
         ticket.check_rights(&catalogs)?;
         check_stays_private(catalogs.first_private_of(&ticket.sources()).as_deref(), &save.name)?;
         ticket.shield()?;
